@@ -10,7 +10,7 @@ and a machine's workers [share memory](shared-memory.md). One machine cannot sho
 3. Where does the time of the slowest 1% go?
 4. What do a power cut, a frozen leader of the log and a lost zone cost? What about growing from 64 to 96 workers, and 1,000,000 calls a second?
 
-[The benchmarks](../docs/benchmarks/many-machines.md) have the answers to the first and the last. Two sets of VMs took 113 core-hours.
+[The figures](earlier-figures-at-scale.md#short-runs-in-turns) have the answers to the first and the last. Two sets of VMs took 113 core-hours.
 
 ## The switches
 

@@ -501,7 +501,7 @@ The slow machine's workers left after 1.2 to 5.1 s, and the p50 was then as befo
 
 ## Many machines, before standbys were loaded first
 
-Each row is one run at 250,000 calls a second on the second set of [these VMs](../docs/benchmarks/many-machines.md#the-machines). Times are in ms.
+Each row is one run at 250,000 calls a second on the second set of [these VMs](#two-sets-of-vms). Times are in ms.
 
 | event | run, s | p50 | p99 (target 100) | longest gap | refused calls |
 |---|--:|--:|--:|--:|--:|
@@ -513,3 +513,84 @@ In the first run, the worst half second had a p99 of 897 ms at the power cut. It
 
 **A lost zone stopped commits until it was back.** Its workers were evicted within a second. But slow machines had just been relieved and had returned, so some [standbys](../docs/operations/standbys.md) were probably still loading, and the bundled Ceph was slow to carry on without that zone. Planned moves [now load their standbys first](standbys-first.md), which has not been measured here.
 We have not measured a zone's loss in a settled cluster, or with S3.
+
+## Many machines, before relief weighed its cost
+
+### The sale with 274 GB
+
+Twenty minutes have 105M calls. Each minute has a peak of 250,000 a second for 10 s, which sells about one show of 1.4M seats, and 55,000 a second otherwise. The fans had 274 GB of profiles.
+96 workers ran on 12 VMs of eight cores, in three zones. The log and the gateways had three VMs of four cores each, and Ceph kept three copies on 75 of one or two. They were as noisy as those below.
+
+This is one run of commit 88f30bd5, with slightly newer coordinators. [The journal](whole-sale.md) has the commands, every minute, the causes and the test's limits.
+
+| | measured | target |
+|---|--:|--:|
+| wrong answers, in 180M requests with the set-up | 0 | 0 |
+| p50 | 85 ms | |
+| p99 | **492 ms** | 50 ms |
+| p99 of each minute | **144 to 803 ms** | 100 ms |
+
+Each fault came during a peak. Pauses count whole intervals of 50 ms, and the longest of the run was 497 ms.
+
+| fault | pause, ms | its target | p99 of that minute, ms | refused calls |
+|---|--:|--:|--:|--:|
+| A machine of workers loses two thirds of its time for 40 s. | 400 | | **659** | 0 |
+| A machine of workers loses power for 10 s. | **400** | 250 | **410** | 0 |
+| The log's leader is frozen for 10 s. | 50 | 250 | **238** | 0 |
+| A zone is cut off for 30 s, with the log's leader, a gateway and a third of the store. | 450 | 1,000 | **418** | **187** |
+
+Up to a third of the workers were [relieved](../docs/operations/troubleshooting.md#a-machine-is-slow) at any time, because their hosts were busy. That left no room for the slow machine, whose last workers left after **9.6 s**, where the target is 3.
+
+**Loading the profiles needed manual help** on that build, because it overloaded the store. Commit 46465007 loaded 33 GB at 250 MB/s without help, through an outage of the store of 40 s. Those profiles compress well in the log, and random text is slower.
+That commit then had a p50 of 84 ms and a p99 of **218** in one minute at 250,000 calls a second.
+
+### Two sets of VMs
+
+The runs below used these VMs, unless it names others.
+
+| role | VMs | cores each |
+|---|--:|--:|
+| workers, eight on each VM | 12 | 8 |
+| the log | 3 | 4 |
+| Ceph | 6 | 3 |
+| gateways, each with a coordinator | 3 | 4 |
+| load generator | 1 | 8 |
+
+The workers and the store were in three zones. Traffic went through tunnels that use the VMs' own cores, and a round trip typically took 3 to 5 ms.
+The hosts had other tenants, and took up to 3.8 cores away from single VMs of workers. **That noise changes every figure by a factor of two**, because each step of an epoch waits for the slowest machine.
+
+We used two sets of such VMs. The first ran commit 2bfd5135. The second ran 0a79f80b with the changes of b8944042, and had busier hosts.
+
+### Short runs in turns
+
+Each figure is one run of 12 s at 250,000 calls a second. The builds took turns on the same VMs, each time with an empty cluster. Times are in ms, and [the stages](../docs/operations/latency.md) are means.
+
+| | p50 | p99 (target 50) | `cut_append` | all steps |
+|---|---|---|---|---|
+| first set, on the replicated log | 86, 58, 123, 74 | **175, 104, 317, 132** | 34, 19, 38, 26 | 28, 19, 54, 25 |
+| cd38d0cb on Kafka | 98, 194, 2,216 | **173, 464, 6,734** | 49, 25, 190 | 23, 102, 94 |
+| on the replicated log, with one worker on each VM | 57 | **259** | 18 | 26 |
+| second set, on the replicated log | 136, 117, 135 | **266, 265, 315** | 38, 48, 45 | 41, 37, 53 |
+| cd38d0cb on Kafka | 147, 113 | **580, 215** | 47, 43 | 56, 35 |
+
+The two builds are within the noise of each other on the second set. The third run of cd38d0cb had a nearly full store, and is the only one that refused calls. On the second set, one more run of each build never began, apparently because the store had stalled.
+`--spin`, a shard for each machine and other TCP settings gained nothing that showed. [The journal](commit-path.md) has those runs, and says where the time goes.
+
+**Offered 1,000,000 calls a second** for 6 s, the first set answered about 630,000 a second. The p50 was 684 ms, the p99 **3,213**, and 826,000 calls got `retry` first.
+
+**Growing from 64 workers to 96** took about 4 s on the second set. That run of 25 s had a p50 of 123 ms, a p99 of **305** and a longest gap of 211, and refused nothing.
+
+### A Kafka node fails
+
+We harmed each node in turn, at 250,000 calls a second, on a build from before outputs were recorded in the log. The *gap* is the longest time without a commit, rounded down to 50 ms, and its target is 1 s.
+Our test Kafka has a [watchdog](lookouts.md) that stops a failing node early. Your own Kafka will behave like the last two columns, unless you add something similar.
+
+| a Kafka machine | gap with the watchdog, s | normal after, s | gap without it, s | normal after, s |
+|---|---|---|---|---|
+| is frozen | 0.5, 0.45, 0.9 | 2.3, 0.8, 1.7 | **1.0, 1.1, 2.6** | 1.4, 2.0, 3.4 |
+| is killed | 0.3, 0.9 | 0.5, 1.8 | 0.8, **2.75** | 1.2, 5.9 |
+| loses power | 0.7, 0.75 | 2.8, 1.2 | **1.95, 2.2** | 2.8, 2.8 |
+| has its disk limited to 200 operations a second, for 8 s | 1.55, 0.65, 0.5 | **12.7, 5.9, 4.1** | 3.45 | **only when the disk is** |
+
+No call was refused in the first three rows. For a slow disk the target is a normal p99 within 3 s, and it is missed. With the watchdog, calls took up to 6 s, and 650,000 to 820,000 got `retry` each time.
+Those three trials include [one later fix](shared-reads.md#found-on-the-way) to the watchdog. Without it, calls took 9 s and 1.9 million got `retry`.

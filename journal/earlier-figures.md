@@ -34,7 +34,7 @@ Our rule is three runs of 60 s with the worst reported, and each table says wher
 | a pause of 400 ms when a machine of the 96 workers fails | [**320 to 800 ms**](earlier-figures-at-scale.md#a-machine-of-workers-fails) | finding it, and the store's answers to a few hundred requests |
 | no second over 250 ms while growing to 96 workers | [179, 219 and **317 ms**](earlier-figures-at-scale.md#a-machine-of-workers-fails), in the worst 50 ms | the redo, and new processes' first epoch |
 | a worker that has loaded is a member within 5 s | [under 2 s after the last of its group, but once **23 s**](earlier-figures-at-scale.md#a-machine-of-workers-fails) | the others' loads, on a store short of requests |
-| p99 normal within 3 s when a Kafka machine's disk is slow | [**4 to 13 s**, with refusals](../docs/benchmarks/many-machines.md#a-kafka-node-fails) | moving its partitions, and its controller, to the others |
+| p99 normal within 3 s when a Kafka machine's disk is slow | [**4 to 13 s**, with refusals](earlier-figures-at-scale.md#a-kafka-node-fails) | moving its partitions, and its controller, to the others |
 | no pause when a store replica freezes | [**200 ms**](../docs/benchmarks/failures.md) in one trial of three, at an older commit | not profiled |
 
 ### A sale opens, and a worker freezes

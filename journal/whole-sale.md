@@ -9,7 +9,7 @@ The whole sale had not run since the replicated log, standbys and the change str
 3. What is the p99 of twenty minutes with 300 GB and four faults, and what causes each bad minute?
 4. Do the fixes that the load and the sale led to hold on the same machines?
 
-[The benchmarks](../docs/benchmarks/many-machines.md#the-whole-sale) have the main figures. Both clusters took 285 core-hours. **No answer was wrong, and every minute missed its p99. The bulk load broke more than the faults did.**
+[The main figures](earlier-figures-at-scale.md#the-sale-with-274-gb) are kept apart, and [two later sales](#two-more-sales) follow below. Both clusters took 285 core-hours. **No answer was wrong, and every minute missed its p99. The bulk load broke more than the faults did.**
 
 ## How to repeat it
 
@@ -131,13 +131,13 @@ That is one run of under four minutes, so it cannot say what each change gave.
 
 ## What is left
 
-- Relief now [weighs its cost, and keeps room for the worst machine](relief.md#weighing-a-relief-against-its-cost). That has run only against a model of these hosts.
+- Relief now [weighs its cost, and keeps room for the worst machine](relief.md#weighing-a-relief-against-its-cost).
 - Relief may cost more than it gains on such hosts. We have no run without it.
 - A bulk load of random text is limited by the leader, and nothing keeps one checkpoint from growing to the limit on unsaved writes.
 
-## The second sale
+## Two more sales
 
-### Its questions
+### Their questions
 
 The first sale ran before its own fixes, and its load needed help. One machine has neither the disk nor the wandering noise to show whether they hold.
 
@@ -145,3 +145,107 @@ The first sale ran before its own fixes, and its load needed help. One machine h
 2. What is the p99 of the same twenty minutes and four faults now? How many views does relief make, and how soon does the slow machine leave?
 3. Is the p99 a third of cd38d0cb's, in turns on the same 25 VMs, also while a machine loses power?
 4. Do fewer and busier workers on each machine lower it? One earlier run hinted so.
+
+[The benchmarks](../docs/benchmarks/many-machines.md) have the main figures. The build had the code of c8049fcc. The comparison ran on 25 VMs of its own, beside the sale's 109. Together they took 436 core-hours.
+**The load and relief are cured. Both sales stalled on the store.**
+
+### The load
+
+300 GB took 972 s, which is 310 MB/s, and the check passed. The gateways used over 95% of their cores when we looked. The log stayed in its first term, nobody was evicted, and relief made 18 views.
+The store held 381 GB once the first sale had been set up, and 443 GB after both. No worker passed 2,844 MiB. This store had 90 machines instead of 75, and its S3 gateways had a core more, so not all of the gain need be the code's.
+
+### The minutes
+
+The recipe was the same, except that the machine that lost power was cut off first, so that it sent no resets. Sale B used the cluster that sale A had left. We ran it because A's store had lost more than the test intends.
+
+| minute | fault | A: p99, ms | A: refused | B: p99, ms | B: refused |
+|--:|---|--:|--:|--:|--:|
+| 1 | | 549 | 0 | 328 | 0 |
+| 2 | | 184 | 0 | 157 | 0 |
+| 3 | | 104 | 0 | 159 | 0 |
+| 4 | slow machine | 211 | 0 | 242 | 0 |
+| 5 | | 104 | 0 | 133 | 0 |
+| 6 | | 97 | 0 | 252 | 0 |
+| 7 | | 119 | 0 | 154 | 0 |
+| 8 | power | 532 | 0 | 606 | 0 |
+| 9 | | 119 | 0 | 129 | 0 |
+| 10 | | 117 | 0 | 132 | 8 |
+| 11 | | 110 | 0 | 48,759 | 4,494,862 |
+| 12 | frozen leader | 251 | 0 | 16,384 | 2,315,194 |
+| 13 | | 145 | 0 | 4,358 | 283,450 |
+| 14 | | 121 | 0 | 174 | 0 |
+| 15 | | 112 | 0 | 146 | 0 |
+| 16 | zone | 78,119 | 3,671,594 | 2,114 | 473,146 |
+| 17 | | 38,797 | 3,255,063 | 758 | 0 |
+| 18 | | 15,991 | 1,152,524 | 249 | 0 |
+| 19 | | 16,450 | 2,768,432 | 142 | 0 |
+| 20 | | 76,022 | 3,532,377 | 144 | 0 |
+
+**The floor is still above the target.** In the first 15 minutes, the median interval had a p99 of 77 and 88 ms between peaks, and 98 and 121 in them. Four steps take 5 to 7 ms each, and `cut_append` 21 to 23.
+
+**Relief made about a fifth of the views that it had,** and all 96 workers were members for most of the time. A noisy machine often still returns within 6 s, and leaves again. Most of the slow machine's workers were evicted after 1.1 s, and the rest were relieved.
+
+**The silent machine** went in one view, 320 to 400 ms after the last commit. The recovery took the rest of the pause.
+
+### Sale A: a zone, and two more machines
+
+1. The cut reached the machines one by one, within a second. The lost zone's coordinator still reached the log, and **evicted seven healthy workers of another zone as silent**. Four views left 57 workers.
+2. So some partitions lost both owner and standby, and had to be loaded.
+3. One of Ceph's VMs had vanished 32 s before the cut, and another did 29 s into it, each in one of the remaining zones. Objects with only one copy within reach could not be read.
+4. Our command to end the cut failed in part, and one more of Ceph's machines stayed away until we repeated it 28 s later. Commits resumed 4 s after that, 63 s after the cut.
+5. One placement group had lost two copies for good. **We marked both machines out by hand.**
+6. Checkpoints then hung again, and commits stopped for 5, 16, 12 and about 70 s. A VM of one core had part of the bucket's index, and no CPU time to spare. Four evictions as `BlockingOnStoreWrites` hit healthy workers.
+7. **We moved the index to the larger VMs by hand,** after the twenty minutes. A checkpoint followed within 25 s, and so did the last ten replies.
+
+Only the first step is the coordinators' doing, and with a sound store it should cost seconds. A coordinator that hears fewer workers than another should probably hold back. We have not built that.
+
+### The failed check
+
+In sale A, 68 of the closing reads of balances differed from the model. No purchase, seat or ticket did.
+Our script had stopped waiting for the stalled sale, and started the next one's set-up, which deposits 10^10 cents into the same wallets. We stopped that after 8 s, just before the closing reads.
+
+- The three examples that the checker kept are each too high by exactly one such deposit.
+- Afterwards we read the first 60,000 wallets. Two batches of 2,000 had one deposit too many, and **51 of those wallets were in the check's sample.**
+- Those batches skip wallets that none of the three full runs skips. So they are no repeats of those runs' deposits.
+
+**We did not find the other 17.** Beyond 60,000 we read only every 45th wallet, which misses most batches, and the check's sample shifts there. Part of a third batch would explain them, but that is a guess.
+We had saved no history, and the stopped run's name was overwritten. Give `--history` next time. Sale B passed, but it trusts the first balance that it sees.
+
+### Sale B: one slow machine of the store
+
+From second 565, a host took about 1.5 of the three cores of a VM with some of the bucket index's 11 shards. Writes to the index waited up to 16 s for its locks, beside listings of 67,000 objects.
+Parts of 1 to 3 MB took 10 to 25 s to store. A checkpoint needs all 96, and input stops after 24 s without one. So commits stopped for 39, 13, 4 and 5 s, although nearly all of the store was well.
+A healthy worker was evicted twice, and the first of those views began the checkpoint again. **At second 748 we moved those shards by hand.** One stall followed, and then none.
+
+Worker 0 lists the whole store for each audit and each clean-up. We suspect that this loads the index, but did not measure its share. More shards, or rarer listings, are the first things to try.
+
+The zone then went in two views, and nothing was loaded. Commits paused twice for 200 ms, back to back. The load generator still reached the lost zone's gateway, and calls took up to 8 s.
+The other two gateways answered `retry` only 342 times, so we infer that the rest of the 473,000 refusals were that gateway's. The zone's return cost pauses of up to 400 ms in the next peak.
+
+### In turns with cd38d0cb
+
+| mean ms | all steps | `cut_append` | new views | busy cores on the workers' VMs |
+|---|---|---|---|---|
+| cd38d0cb | 19, 20, 19 | 40, 18, 24 | 0, 0, 0 | 26 |
+| now | 21, 27, 25 | 21, 28, 28 | 0, 6, 2 | 30 |
+| now, one worker on each VM | 14, 17, 12 | 18, 16, 14 | 0, 1, 0 | 18 |
+
+Kafka kept running between turns, and once warm was as quick as our log. Our steps are slower than the old ones. Our p99 followed the hosts' noise and the views that it caused: 121 ms with none, 178 with two and 275 with six.
+In two of cd38d0cb's runs, the tail was the append of input. At 1,000,000 calls a second, `cut_append` took 96 ms and the steps 49, while the log's leader sent 200 MB/s.
+
+The growth that did not finish had a store that seven runs had used. Its gateways refused thousands of reads as too many, the plan of the move changed several times, and one healthy worker was evicted. We did not trace it further.
+
+### A machine that dies in parts
+
+In one power cut of three, the machine's eight workers were found dead within 70 ms, and went in three views. Three failures in a row start [screening](../docs/operations/troubleshooting.md#input-that-kills-workers-outside-application-code), which refused 2.65M calls.
+A lost machine was excused only if it went in one view.
+
+Waiting before an eviction would slow every failover, and a higher threshold would only move the problem to larger machines. Instead, the view that removes a machine's last worker now takes back the failures since its first one, if no cut came between them (a433ae37).
+We killed one machine's workers 20 ms apart, in runs of 40 s:
+
+| | views | p99, ms | refused |
+|---|---|---|---|
+| before | 7 | 11,985 | 2,623,243 |
+| after, on a build with some other later changes | 7, 6 | 137, 166 | 0, 0 |
+
+The rule does not check that both losses are on the same machine. So real crashes can be excused too, but only four times without a calm. Nothing changes where all workers share a machine.
