@@ -434,7 +434,7 @@ to higher rates. Replay and the backlog will not, since both grow with the rate.
 
 ## Replaced at commit 3824b8e6
 
-These gave way to [the figures of the default replicated cluster](../docs/benchmarks/one-machine.md#the-default-replicated-cluster). So did the two rows for `sale` in [the table of 8f66b26](#bounded-epochs-in-turns-with-cb628a7),
+These gave way to [the figures of the default replicated cluster](earlier-figures-2.md#the-default-replicated-cluster). So did the two rows for `sale` in [the table of 8f66b26](#bounded-epochs-in-turns-with-cb628a7),
 and [the highest rate of 556f0d0](#cpu-time-of-a-call), 450,000 to 620,000 a second. The sale with a frozen worker ran on Kafka and Ceph, with 8 workers.
 
 ### The sale, with a worker that freezes
@@ -468,7 +468,7 @@ These runs used the embedded log and a folder as the store. Commit cd38d0cb reco
 
 ## Replaced at commit 68ed2614
 
-These had the commands and [the method](../docs/benchmarks/one-machine.md#method) of the table that replaced them. Times are in ms.
+These had the commands and [the method](earlier-figures-2.md#method) of the table that replaced them. Times are in ms.
 
 | load | figure | cd38d0cb | 3824b8e6 | target |
 |---|---|---|---|---|
@@ -499,4 +499,4 @@ and 1, 114 and 302 s with 3824b8e6.
 
 Three figures were worse at 68ed2614, although its host was quiet. The sale's p99 was 35, 43 and 61 ms, against 30, 20.4 and 23 at ecb61a72. `all-buy` committed about 550,000 a second, against 612,000 and 640,000 in the better runs above.
 A freeze paused commits for 148 to 170 ms, against 145 to 155. These commits did not run in turns, and cd38d0cb's quiet runs vary too (a p99 of 51 to 126 ms, and 294,000 to 360,000 a second).
-So we do not know whether the code became slower. Running ecb61a72 in turns with 68ed2614 would tell.
+[A later comparison in turns](old-against-new.md#a-regression-that-was-none) found that the code had not become slower.

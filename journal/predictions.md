@@ -67,7 +67,7 @@ The deferred shares fit each worker's first read of each of 1,000 shows, which a
 
 ### On a quiet machine
 
-[The shop's figures](../examples/shop/README.md#measured) come from three rounds. These are the p99s of each second, in ms, and the engine threads' CPU time for a call.
+The shop's figures come from three rounds. These are the p99s of each second, in ms, and the engine threads' CPU time for a call.
 
 | workers | offered a second | second 1 to 5 | deferred | µs |
 |--:|--:|---|--:|--:|
