@@ -60,7 +60,7 @@ The first figures are from an optimized debug build with four workers, on a 32-c
 
 A purchase makes four edits in two indexes. By CPU time the shop keeps 86% of its rate in the worse pair, where the target is 70%.
 
-[A release build on a quiet machine](../examples/shop/README.md#the-sale) agrees on CPU time, with 88 to 92% at 40,000 calls a second. The rate fares worse. These are thousands a second, counted up to the last reply, whose time is known to within a second:
+[A release build on a quiet machine](earlier-figures-2.md#the-sale) agrees on CPU time, with 88 to 92% at 40,000 calls a second. The rate fares worse. These are thousands a second, counted up to the last reply, whose time is known to within a second:
 
 | offered | without indexes | with them |
 |--:|---|---|

@@ -26,7 +26,7 @@ The counts change when an epoch closes, not at each call's position, and the ora
 
 ## Speed
 
-**The target is missed.** [The shop](../examples/shop/README.md#the-refunds) has the current figures. The first runs shared 32 cores with compilers, at load averages of 25 to 290, so the counts below say more than the times.
+**The target is missed.** [The shop](earlier-figures-2.md#the-refunds) has the current figures. The first runs shared 32 cores with compilers, at load averages of 25 to 290, so the counts below say more than the times.
 
 The Python shop refunded 8,000 orders on 8 workers, in a debug build, while one client bought tickets in a loop:
 
