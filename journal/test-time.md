@@ -56,3 +56,8 @@ Hardware addresses now follow from the IP addresses.
 A trim had one attempt of a second, although it waits for all three brokers, while an append or a query of bounds has five seconds. Trims and queries of an event topic's settings are now repeated for five seconds too.
 A wrong guess was that a new topic's metadata had not reached every broker. `connect` straight after `create_topics` was right in 24 of 24 rounds, half of them with brokers frozen for 1.5 s at a time,
 and the first appends to 40 new logs took at most 0.7 s. An append can still be overdue: three were, at a load average of 450, while other clients created topics on the same brokers as fast as they could.
+
+## A sale that ended before its crash
+
+The tests in `sale` crashed the cluster during a sale of 6 s, and then wanted a commit of a call that was first sent after the crash. With calls of 2.6 s on a crowded machine, the crash once came after the last call had been sent.
+The sale now goes on for at least a second after the crash, up to 48 s in all. Its checks are the same.

@@ -14,24 +14,42 @@ use crate::start;
 const RATE: u64 = 500;
 const SECONDS: u64 = 6;
 
-/// Runs a sale, and `disturb` once it is well under way.
-fn sell(cluster: &mut Cluster, disturb: impl FnOnce(&mut Cluster)) -> Report {
+/// Runs a sale, and `disturb` and `mend` once it is well under way. It lasts for `SECONDS`, and for at least a second
+/// after `disturb`.
+fn sell(
+    cluster: &mut Cluster,
+    disturb: impl FnOnce(&mut Cluster),
+    mend: impl FnOnce(&mut Cluster),
+) -> Report {
     let mut options = Options::new(cluster.manifest().gateways.clone());
     options.rate = RATE;
-    options.duration = Duration::from_secs(SECONDS);
+    options.duration = Duration::from_secs(8 * SECONDS);
     // Calls wait for a restart, and a small machine takes its time over Ceph.
     options.give_up_after = Duration::from_secs(300);
 
     let (under_way, reached) = mpsc::sync_channel(1);
+    let (done, is_done) = mpsc::channel();
     let sale = std::thread::spawn(move || {
+        let mut end = Duration::MAX;
         larkspur_bench::run(Workload::Sale, &options, move |progress| {
             if progress.phase == Phase::Load && progress.committed >= RATE * SECONDS / 6 {
                 let _ = under_way.try_send(());
+                if is_done.try_recv().is_ok() {
+                    let later = progress.elapsed + Duration::from_secs(1);
+                    end = later.max(Duration::from_secs(SECONDS));
+                }
+                if progress.elapsed >= end {
+                    return ControlFlow::Break(());
+                }
             }
             ControlFlow::Continue(())
         })
     });
-    let disturbed = reached.recv().map(|()| disturb(cluster));
+    let disturbed = reached.recv().map(|()| {
+        disturb(cluster);
+        let _ = done.send(());
+        mend(cluster);
+    });
     let report = sale.join().unwrap().unwrap();
     println!("{report}");
     assert!(report.passed() && disturbed.is_ok(), "{report}");
@@ -50,10 +68,12 @@ fn sell_through_a_crash(cluster: &mut Cluster, workers: usize) {
     assert_eq!(early.each_ref().map(|reply| reply.status), [200, 409]);
 
     let mut crash = None;
-    let report = sell(cluster, |cluster| {
+    let kill = |cluster: &mut Cluster| {
         let late = send("late");
         cluster.kill_everything().unwrap();
         crash = Some((SystemTime::now(), late));
+    };
+    let report = sell(cluster, kill, |cluster| {
         for worker in cluster.manifest().with_role(Role::Worker) {
             cluster.wipe(&worker.name).unwrap();
         }
@@ -69,7 +89,7 @@ fn sell_through_a_crash(cluster: &mut Cluster, workers: usize) {
 #[test]
 fn on_the_embedded_log_and_store() {
     let (_dir, mut cluster) = start(&["--workers", "3"]);
-    sell(&mut cluster, |_| {});
+    sell(&mut cluster, |_| {}, |_| {});
     cluster.stop().unwrap();
 }
 
@@ -107,7 +127,7 @@ fn on_replicas_and_ceph_and_then_through_a_crash_of_everything() {
     let (_dir, mut cluster) = start(&["--replicated", "--workers", "8", "--no-restart"]);
     let replicas = [Role::Log, Role::Store].map(|role| cluster.manifest().with_role(role).count());
     assert_eq!(replicas, [3, 3]);
-    sell(&mut cluster, |_| {});
+    sell(&mut cluster, |_| {}, |_| {});
 
     // These may still be catching up at the crash, and `up` is not ready without all replicas.
     for name in ["log-0", "store-0", "store-monitor-0", "store-gateway-0"] {
@@ -124,8 +144,8 @@ fn on_replicas_and_ceph_and_then_through_a_crash_of_everything() {
 fn on_kafka_through_a_killed_sidecar_a_lost_disk_and_a_crash_of_everything() {
     let (_dir, mut cluster) =
         start(&["--replicated", "--on-kafka", "--workers", "2", "--no-restart"]);
-    sell(&mut cluster, |cluster| {
-        cluster.kill_sidecar("log-1").unwrap();
+    let kill = |cluster: &mut Cluster| cluster.kill_sidecar("log-1").unwrap();
+    sell(&mut cluster, kill, |cluster| {
         let deadline = Instant::now() + Duration::from_secs(30);
         while cluster.pid("log-1").is_ok() {
             assert!(Instant::now() < deadline, "the daemon outlived its sidecar");
