@@ -183,7 +183,7 @@ The recipe was the same, except that the machine that lost power was cut off fir
 
 **The floor is still above the target.** In the first 15 minutes, the median interval had a p99 of 77 and 88 ms between peaks, and 98 and 121 in them. Four steps take 5 to 7 ms each, and `cut_append` 21 to 23.
 
-**Relief made about a fifth of the views that it had,** and all 96 workers were members for most of the time. A noisy machine often still returns within 6 s, and leaves again. Most of the slow machine's workers were evicted after 1.1 s, and the rest were relieved.
+**There were 29 and 36 views instead of 147,** and all 96 workers were members for most of the time. A noisy machine often still returns within 6 s, and leaves again. Most of the slow machine's workers were evicted after 1.1 s, and the rest were relieved.
 
 **The silent machine** went in one view, 320 to 400 ms after the last commit. The recovery took the rest of the pause.
 
@@ -197,7 +197,7 @@ The recipe was the same, except that the machine that lost power was cut off fir
 6. Checkpoints then hung again, and commits stopped for 5, 16, 12 and about 70 s. A VM of one core had part of the bucket's index, and no CPU time to spare. Four evictions as `BlockingOnStoreWrites` hit healthy workers.
 7. **We moved the index to the larger VMs by hand,** after the twenty minutes. A checkpoint followed within 25 s, and so did the last ten replies.
 
-Only the first step is the coordinators' doing, and with a sound store it should cost seconds. A coordinator that hears fewer workers than another should probably hold back. We have not built that.
+With a sound store, the first step should cost only seconds. A coordinator that hears fewer workers than another should probably hold back. We have not built that.
 
 ### The failed check
 
