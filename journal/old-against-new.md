@@ -83,7 +83,8 @@ So the final table has only two useful runs of each.
 ## The first version
 
 At 200 calls a second, 5f1856b had a p50 of 36, 1,332† and 28 ms, and its workers took 4.9, 3.2† and 4.9 cores.
-It did not get through the minute's sale in any of three runs. After a set-up of 16.6 million calls its cluster answered almost nothing. We did not look for the cause.
+It did not get through the minute's sale in any of three runs. After a set-up of 16.6 million calls its cluster answered almost nothing.
+Three sales of 8 s with 300,000 fans and one freeze did not end in time either, on a quiet host (commit b78cdca4). We do not know whether that version or our script is at fault, so it has no figures under load.
 
 ## The scripts
 
