@@ -44,8 +44,18 @@ async fn no_topic_keeps_a_limit_of_kafkas_and_each_keeps_its_retention() {
         publish(topics, topic, &[message(0, 1)]).await;
         let name = format!("new-events-{topic}");
         let (admin, resource) = (cluster.admin(), [ResourceSpecifier::Topic(&name)]);
-        let config = admin.describe_configs(&resource, &AdminOptions::new()).await;
-        let config = config.unwrap().remove(0).unwrap();
+        // A broker that does not know the topic yet describes it with no settings.
+        let described = async {
+            loop {
+                let config = admin.describe_configs(&resource, &AdminOptions::new()).await;
+                let config = config.unwrap().remove(0).unwrap();
+                if !config.entries.is_empty() {
+                    break config;
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let config = timeout(Duration::from_secs(60), described).await.unwrap();
         for limit in ["retention.ms", "retention.bytes"] {
             assert_eq!(config.get(limit).unwrap().value.as_deref(), Some("-1"), "{topic}");
         }

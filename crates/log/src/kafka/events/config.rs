@@ -69,7 +69,12 @@ impl KafkaTopics {
 
     pub(super) async fn config(&self, name: &str) -> Result<ConfigResource, LogError> {
         let ask = |client: Arc<Client>| async move {
-            describe(&client, ResourceSpecifier::Topic(name)).await
+            let config = describe(&client, ResourceSpecifier::Topic(name)).await?;
+            // A broker that does not know a new topic yet describes it with no settings.
+            if config.entries.is_empty() {
+                return Err(LogError::unavailable(format!("cannot read the settings of {name}")));
+            }
+            Ok(config)
         };
         self.admin.insist(ask).await
     }
@@ -80,7 +85,7 @@ impl KafkaTopics {
         config: &ConfigResource,
         ours: &[Setting],
     ) -> Result<(), LogError> {
-        let all = replacement(name, config, ours)?;
+        let all = replacement(name, config, ours);
         let altered = self.admin.client()?.alter_configs([&all], &settings::admin_options());
         let refusal =
             |(_, code)| LogError::unavailable(format!("cannot set {ours:?} on {name}: {code}"));
@@ -96,15 +101,11 @@ fn replacement<'a>(
     name: &'a str,
     config: &'a ConfigResource,
     ours: &'a [Setting],
-) -> Result<AlterConfig<'a>, LogError> {
-    // A broker that does not know a new topic yet describes it with no settings.
-    if config.entries.is_empty() {
-        return Err(LogError::unavailable(format!("cannot read the settings of {name}")));
-    }
+) -> AlterConfig<'a> {
     let mut all = AlterConfig::new(ResourceSpecifier::Topic(name));
     all.entries.extend(own_settings(config));
     all.entries.extend(ours.iter().map(|(name, value)| (*name, value.as_str())));
-    Ok(all)
+    all
 }
 
 fn has(config: &ConfigResource, settings: &[Setting]) -> bool {
