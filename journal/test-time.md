@@ -60,9 +60,9 @@ and the first appends to 40 new logs took at most 0.7 s. An append can still be 
 ## A sale that ended before its crash
 
 The tests in `sale` crashed the cluster during a sale of 6 s, and then wanted a commit of a call that was first sent after the crash. With calls of 2.6 s on a crowded machine, the crash once came after the last call had been sent.
-The sale now goes on for at least a second after the crash, up to 48 s in all. Its checks are the same.
+The sale now goes on for at least a second after the crash, up to 24 s in all. Its checks are the same.
 
 ## A producer that outran its topic
 
 The test of `feed` deletes a topic, creates it again and publishes at once. Its own producer failed there once, and the test did not print the error. Kafka confirms such a change before each broker has applied it, which is our guess at the cause.
-The test now waits for all brokers after each change, and shows the error of a failed delivery.
+The test now waits for all brokers after each change, and shows the error of a failed delivery. An independent check saw that the feeder would then always notice the gap between the topics, so it is frozen meanwhile.

@@ -23,7 +23,7 @@ fn sell(
 ) -> Report {
     let mut options = Options::new(cluster.manifest().gateways.clone());
     options.rate = RATE;
-    options.duration = Duration::from_secs(8 * SECONDS);
+    options.duration = Duration::from_secs(4 * SECONDS);
     // Calls wait for a restart, and a small machine takes its time over Ceph.
     options.give_up_after = Duration::from_secs(300);
 
@@ -38,7 +38,9 @@ fn sell(
                     let later = progress.elapsed + Duration::from_secs(1);
                     end = later.max(Duration::from_secs(SECONDS));
                 }
-                if progress.elapsed >= end {
+                if progress.elapsed >= end
+                    && progress.committed + progress.aborted >= RATE * SECONDS
+                {
                     return ControlFlow::Break(());
                 }
             }
