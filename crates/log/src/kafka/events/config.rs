@@ -69,12 +69,7 @@ impl KafkaTopics {
 
     pub(super) async fn config(&self, name: &str) -> Result<ConfigResource, LogError> {
         let ask = |client: Arc<Client>| async move {
-            let config = describe(&client, ResourceSpecifier::Topic(name)).await?;
-            // A broker that does not know a new topic yet describes it with no settings.
-            if config.entries.is_empty() {
-                return Err(LogError::unavailable(format!("cannot read the settings of {name}")));
-            }
-            Ok(config)
+            known(name, describe(&client, ResourceSpecifier::Topic(name)).await?)
         };
         self.admin.insist(ask).await
     }
@@ -108,6 +103,14 @@ fn replacement<'a>(
     all
 }
 
+/// A broker that does not know a new topic yet describes it with no settings.
+fn known(name: &str, config: ConfigResource) -> Result<ConfigResource, LogError> {
+    if config.entries.is_empty() {
+        return Err(LogError::unavailable(format!("cannot read the settings of {name}")));
+    }
+    Ok(config)
+}
+
 fn has(config: &ConfigResource, settings: &[Setting]) -> bool {
     settings.iter().all(|(name, value)| text(config, name) == Some(value))
 }
@@ -128,6 +131,6 @@ mod tests {
     fn settings_that_could_not_be_read_are_not_replaced() {
         let specifier = OwnedResourceSpecifier::Topic("a".into());
         let unread = ConfigResource { specifier, entries: Vec::new() };
-        assert!(replacement("a", &unread, &unlimited()).is_err());
+        assert!(known("a", unread).is_err());
     }
 }
