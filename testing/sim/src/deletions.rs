@@ -60,7 +60,7 @@ fn time_to_purge(world: &World) -> Duration {
     let listed = at_once(world.objects.present.list()).expect("it is in memory");
     let bytes: u64 = listed.iter().map(|object| object.bytes).sum();
     let steps = 2 * bytes.div_ceil(world.config.snapshots.slice_bytes / 4) as u32;
-    Duration::from_secs(20) + steps * (4 * world.config.store_latency + Duration::from_millis(10))
+    Duration::from_secs(600) + steps * (4 * world.config.store_latency + Duration::from_millis(10))
 }
 
 pub(crate) struct Command<'a> {

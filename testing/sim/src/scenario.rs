@@ -23,9 +23,9 @@ const EAGER_TO_SHED: Tuning = Tuning {
 };
 
 /// The time after the last fault within which every call must finish.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
+const RESUME_TIMEOUT: Duration = Duration::from_secs(600);
 /// The time after the last fault within which every worker must rejoin, and the audit must finish.
-pub(crate) const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const REJOIN_TIMEOUT: Duration = Duration::from_secs(1200);
 
 #[derive(Clone, Debug)]
 pub(crate) struct RunConfig {

@@ -39,7 +39,8 @@ pub fn indexes(seed: u64, trace: bool) -> Run {
         };
         join(scenario::play_and_then(world, check), work.clone()).await;
     };
-    crate::simulate(seed, trace, |world| world.config.extension = Some(Club::around), play)
+    crate::simulate(seed, trace, |world| { world.config.extension = Some(Club::around);
+ if std::env::var("FORCE").is_ok() { world.config.shards = 1; world.config.log_latency = Duration::from_millis(25); world.config.settings.epoch_bytes = 1; } }, play)
 }
 
 struct Office {
@@ -63,7 +64,7 @@ impl Office {
         let mut members = Vec::from_iter(0..MEMBERS);
         // Such an epoch takes one record of a shard. A record for each member, each sent again every
         // second or so, would fill the log with minutes of repeats. A gateway sends them together.
-        if self.world.config.settings.epoch_bytes == 1 {
+        if self.world.config.settings.epoch_bytes == 1 && std::env::var("OLD").is_err() {
             members = self.enrol_in_one_record().await;
         }
         let enrol = async |member| {
