@@ -67,3 +67,31 @@ fn a_worker_that_missed_the_same_first_probes_of_the_store_is_no_witness() {
     rig.cuts.pop();
     assert_eq!((rig.run(20_000), rig.run(6000), rig.members()), (0, 1, vec![1]));
 }
+
+#[test]
+#[ignore]
+fn measure() {
+    for workers in [2, 3, 4, 8] {
+        let mut bad = vec![];
+        for run in 0..200u64 {
+            let mut rig = Rig::running(workers);
+            let percent = [20, 40, 60, 80, 95][run as usize % 5];
+            if let Some(at) =
+                (0..40).find(|r| flake(&mut rig, Store, percent, 9000 + run * 100 + r, &[]) > 0)
+            {
+                let rows = Vec::from_iter((0..workers).map(|w| {
+                    String::from_iter((0..=at).map(|r| {
+                        if xxh3_64_with_seed(&w.to_le_bytes(), 9000 + run * 100 + r) % 100 < percent
+                        {
+                            'x'
+                        } else {
+                            '.'
+                        }
+                    }))
+                }));
+                bad.push((percent, rows));
+            }
+        }
+        println!("RESULT {workers} {bad:?}");
+    }
+}

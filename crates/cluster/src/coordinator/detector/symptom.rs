@@ -103,6 +103,7 @@ impl Symptom {
             }
             // Commits stop without the log, and go on without the store.
             (Evidence::Probe, Fault::LOG) => tuning.failed_probes..=tuning.blocking,
+            (Evidence::Probe, Fault::STORE_WRITES) => tuning.blocking..=4 * tuning.blocking,
             (Evidence::Probe, _) => tuning.failed_probes..=4 * tuning.blocking,
             (Evidence::LostTime, _) => tuning.standstill..=tuning.blocking,
             (Evidence::Wait, _) => blocking(1),
