@@ -54,7 +54,6 @@ Waits of 4, 8 and 16 s were too short to matter, and each worker served its own.
 | **A machine that left whole returns once all of its workers have passed.** | Chosen. They wait at most 32 s for one that stays slow. |
 
 A failover can take a relieved worker back before its time. Only the time that it has really served is then doubled, so a few failovers do not earn it minutes.
-We still do not weigh a relief's gain against the cost of its view.
 
 ## Slowness that wanders
 
@@ -65,3 +64,51 @@ A fixed budget of reliefs would leave a really slow machine in for as long as th
 We first counted every relief. That delayed the third of three unrelated ones, which a test forbids. So only those count that come within 6 s of another view.
 
 The first reliefs still happen. They are why the chaos test of a worker that no gateway reaches, which allows no view, can fail on such a machine. In the trials whose logs we kept, every worker that left was relieved, and not always the one that was cut off.
+
+## Weighing a relief against its cost
+
+In [the whole sale](whole-sale.md), relief made a view every 8 s and gained nothing, and the one really slow machine found the third used up. The patience above did not cure that: the VMs still saw a view every 11 s. It also made a really slow machine wait up to 12 s.
+
+**The model.** The sale recorded each worker's lost time every 2 s. For a member machine's median worker, the geometric mean was 2.8%, and the logarithm had a deviation of 0.65. Its correlation was about 0.7 after 2 s, 0.4 after 10 and 0.2 after 20. The worst worker lost 1.9 times as much.
+The stopped machine showed only 44%. The coordinator's test `noisy_hosts` draws from this, for twelve machines of three workers. The rest was not recorded, so it is assumed:
+
+- Three machines lose twice as much, since three were out for most of the sale. An idle machine loses nothing.
+- Probes agree with lost time, and take the stopped machine 2.9 times as long, which is just short of an eviction.
+- The others wait for a machine for four times its loss beyond 2.8%. That factor gives about the sale's share of members, 73%. It gives more views than the sale's 35 in five minutes.
+
+**The rule.** Each member runs up a debt: the seconds that it costs the others, less the noise. At one second, about what two views cost, it is relieved, if it is also shown to lack CPU time. That replaces the patience, and the separate average for late machines.
+Noise is what a move would not save: the usual member's loss, and the moving average of the worst cost, as far as it came from members that are now well or out. Slowness that stays is never its own excuse.
+
+| the noise counts | averaged over | views in five minutes, on one seed |
+|---|--:|--:|
+| (the old rules) | | 46 |
+| once, without the usual loss | 12 s | 45 |
+| once | 60 s | 36 |
+| twice | 60 s | 17 |
+| **four times** | **12 s** | **4** |
+| four times | 60 s | 2 |
+| four times | 300 s | 8 |
+| six times | 60 s | 0 |
+
+We had expected the plain rule to do, and it changed nothing. A spell of noise does cost a second. But it is then nearly over, so the move saves little. We chose the short average so that slowness that stays is not excused for minutes.
+
+**Severe cases.** A second debt counts only what probes show beyond twice the usual time. It waits neither for the noise nor for the detector, which takes up to 6 s when a symptom often passes. We first put that line at 1.85 times, where noise stops being an excuse. Workers with half of their time then became severe, and broke the tests of the third.
+
+| room for them | |
+|---|---|
+| Mild cases may use half of the third. | Not built. A cluster of under six could relieve no mild case, and a test wants two late machines of eight out. |
+| A severe case always takes a mild one's place. | Not built. The return would come first, and it waits for loads. |
+| **A severe case does not count the mild ones.** They return only if the others lack memory or CPU time. | Chosen. Up to two thirds can be out, if the rest have room. |
+
+**Result,** on three other seeds, of which the row for 40% used two. The old rules include the patience.
+
+| | before | after |
+|---|--:|--:|
+| Views in five minutes | 49, 56, 51 | 2, 8, 6 |
+| Mean members, of 36 | 26.5 to 28.0 | 35.2 to 35.9 |
+| Until a machine that is stopped for two thirds of the time is out, 12 trials | median 13.7 s, two over 30 | 1.5 to 2.2 s |
+| The same for one that loses 40%, 8 trials | median 13.7 s, one over 30 | **median 20.8 s**, one over 30 |
+| Views in two minutes, with six workers on one crowded machine | 4, 4, 6 | 0 |
+| The same, if each is called a machine | 4, 4, 6 | 2 |
+
+So a moderately slow machine among noisy ones now stays longer. Among quiet ones it still goes within 3 s. The rig's moves take no time, and real ones took about half a second. None of this has run on real machines, so its effect on the p99 is unknown.

@@ -35,4 +35,4 @@ Stripped, the release library takes 55.8 MB, and the Python files 0.9 MB, where 
 In the first whole run, other work kept the machine's load average over 100, and `a_worker_that_no_gateway_reaches_still_answers` saw two views where it allows none.
 Two trials with logs showed a relief each time: one worker of three lost more time than the others, and its CPU probe agreed. The tests in `zones` can wait in vain for all their workers for the same reason.
 Slow tests used to run with no builds beside them. The `chaos` and `zones` tests now do so again, last. The tests themselves are unchanged.
-Whether a relief should happen at all on a machine that is crowded for everyone is still open. It gains nothing there.
+A machine that is crowded for everyone [now relieves nobody](relief.md#weighing-a-relief-against-its-cost). The `zones` tests call each worker a machine, so they can still see a relief.

@@ -131,7 +131,7 @@ That is one run of under four minutes, so it cannot say what each change gave.
 
 ## What is left
 
-- **Keep room for the worst machine.** Mild reliefs use up the third that may be out. A much slower machine should take the place of one of them.
+- Relief now [weighs its cost, and keeps room for the worst machine](relief.md#weighing-a-relief-against-its-cost). That has run only against a model of these hosts.
 - Relief may cost more than it gains on such hosts. We have no run without it.
 - A bulk load of random text is limited by the leader, and nothing keeps one checkpoint from growing to the limit on unsaved writes.
 

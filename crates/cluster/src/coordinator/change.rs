@@ -85,7 +85,8 @@ impl Coordinator {
         let slow = faults.extract_if(.., |(_, symptom)| symptom.evidence == Evidence::LostTime);
         self.relief.examine(now, &health, &Vec::from_iter(slow.map(|(member, _)| member)));
         self.probation.put_off(&self.moves.stuck_newcomers(now, &health));
-        let ready = self.probation.examine(now, &health);
+        let recalled = self.relief.recalled(now, &health, self.probation.resting);
+        let ready = self.probation.examine(now, &health, &recalled);
         if let Some(change) = self.failed_upgrade(&health, !faults.is_empty()) {
             return Some(change);
         }

@@ -179,6 +179,7 @@ impl Coordinator {
                     Departure::of(self.relief.is_slow(worker), self.detector.suspected(worker))
                 });
                 self.balance.view_changed(view, |worker| self.probation.is_resting(worker));
+                self.relief.view_changed(|worker| self.probation.is_resting(worker));
                 self.detector.view_changed(now, view);
             }
             ControlRecord::Cut(cut) => {

@@ -13,7 +13,7 @@
 //! Every spare fails for a moment after a new view, and that does not restart its time. Otherwise
 //! each worker that rejoined would make the others wait all over again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::detector::{Baseline, Evidence, Fault, Symptom};
@@ -143,11 +143,12 @@ impl Probation {
         self.records.get(&worker).is_some_and(|it| it.was_relieved && it.member_since.is_none())
     }
 
-    /// Returns the spares that may join now.
+    /// Returns the spares that may join now. The `recalled` ones need not have recovered.
     pub(super) fn examine<'a>(
         &mut self,
         now: Duration,
         health: &ClusterHealth<'a>,
+        recalled: &BTreeSet<u64>,
     ) -> Vec<&'a Member> {
         let mut healthy = Vec::new();
         let mut resting_machines = BTreeMap::<&str, Vec<&Member>>::new();
@@ -161,6 +162,7 @@ impl Probation {
         for spare in &health.spares {
             let record = self.records.entry(spare.member.incarnation).or_default();
             let elapsed = now - std::mem::replace(&mut record.last_seen, now);
+            let is_short_handed = is_short_handed || recalled.contains(&spare.member.incarnation);
             let is_resting = record.was_relieved && !is_short_handed;
             let can_save =
                 !matches!(spare.self_check.store_test, StoreTest::Open | StoreTest::Failed);

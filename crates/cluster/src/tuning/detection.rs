@@ -54,11 +54,11 @@ pub struct Detection {
     pub(crate) lag_factor: u32,
     /// A thread is starved if its work takes this many times its CPU time.
     pub(crate) slowdown: f32,
-    /// A worker is relieved if it loses this share of its time, beyond twice the usual share, and its
+    /// A worker can be relieved if it loses this share of its time, beyond twice the usual share, and its
     /// CPU probes take `held_back` times as long as the usual one.
     pub(crate) lost_time: f32,
     pub(crate) held_back: f32,
-    /// A machine is also relieved if the others wait for it alone for this share of their time, and most
+    /// So can a machine, if the others wait for it alone for this share of their time, and most
     /// of its workers lose half as much of their own, beyond `held_back` times the usual share.
     pub(crate) late: f32,
     /// The CPU time of a CPU probe: several time slices of a scheduler, and more than two periods'

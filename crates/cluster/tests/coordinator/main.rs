@@ -3,6 +3,7 @@
 mod balance;
 mod busy_store;
 mod hanging_objects;
+mod noisy_hosts;
 mod placement;
 mod relief;
 mod rig;

@@ -191,3 +191,26 @@ fn a_relieved_worker_returns_at_once_if_the_others_run_out_of_memory() {
     rig.workers[1].stuck = Some(Activity::OutOfMemory);
     assert_eq!((rig.run(1000), rig.members().len()), (1, 4));
 }
+
+#[test]
+fn milder_cases_leave_a_third_to_the_severe_ones() {
+    let mut rig = Rig::running(12).quiet();
+    give(&mut rig, 0..4, 0.6);
+    assert_eq!(rig.run(5000), 1);
+    for worker in 4..9 {
+        give(&mut rig, worker..worker + 1, 0.35);
+        assert_eq!(rig.run(3000), u64::from(worker < 8));
+    }
+    assert_eq!((rig.run(20_000), rig.members()), (0, Vec::from_iter(8..12)));
+}
+
+#[test]
+fn a_milder_case_returns_if_a_severe_one_needs_its_memory() {
+    let mut rig = Rig::running_on_machines(4, 1).quiet();
+    rig.held_bytes = 2500 << 20;
+    give(&mut rig, 0..1, 0.6);
+    assert_eq!(rig.run(5000), 1);
+    give(&mut rig, 1..2, 0.35);
+    assert_eq!((rig.run(3000), rig.run(20_000)), (2, 0));
+    assert!(rig.members().len() == 3 && !rig.members().contains(&1));
+}

@@ -123,6 +123,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "one slow worker after another is relieved",
-        edits: &[("cluster/src/coordinator/change.rs", "self.probation.resting", "0")],
+        edits: &[("cluster/src/coordinator/change.rs", "self.probation.resting)?", "0)?")],
     },
 ];

@@ -26,7 +26,7 @@ pub(in crate::coordinator) struct Baseline<'a> {
     lag: Option<Duration>,
     round_trip: Option<Duration>,
     slowdown: Option<f32>,
-    lost_time: f32,
+    pub(crate) lost_time: f32,
 }
 
 impl<'a> Baseline<'a> {
@@ -60,6 +60,25 @@ impl<'a> Baseline<'a> {
             && self.slowdown.is_some_and(|usual| {
                 usual < factor && member.self_check.cpu_probe_slowdown > Some(usual * factor)
             })
+    }
+
+    /// The seconds that it loses for each second of work, if that stands out.
+    pub(crate) fn lost_time_cost(&self, member: &Heartbeat) -> f32 {
+        let lost = member.self_check.lost_time.min(1.0);
+        if self.loses_time(member) { (lost - self.lost_time) / (1.0 - lost) } else { 0.0 }
+    }
+
+    /// The same by its CPU probes, if they show that its machine is the cause.
+    pub(crate) fn probe_cost(&self, member: &Heartbeat) -> f32 {
+        let probes = member.self_check.cpu_probe_slowdown.zip(self.slowdown);
+        probes.filter(|_| self.is_held_back(member)).map_or(0.0, |(own, usual)| own / usual - 1.0)
+    }
+
+    /// Whether at least half of a machine's members lose much time.
+    pub(crate) fn is_crowded(&self, machine: &[&Member]) -> bool {
+        let heard = machine.iter().filter_map(|it| self.health.heard_from(it));
+        let losers = heard.filter(|it| it.self_check.lost_time > TUNING.detection.lost_time);
+        2 * losers.count() >= machine.len()
     }
 
     /// Whether a relieved worker is at most half as far behind as would get it relieved again.

@@ -1,0 +1,104 @@
+//! Relief where every machine is slow now and then. `journal/relief.md` derives the models.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::rig::Rig;
+
+const MACHINES: usize = 12;
+const WORKERS: usize = 3;
+
+/// Each machine's lost time is log-normal, and wanders within about 15 s. Three lose twice as much.
+struct Hosts {
+    rig: Rig,
+    rng: StdRng,
+    levels: [f64; MACHINES],
+    /// The machine that is stopped for two thirds of the time.
+    stopped: Option<usize>,
+}
+
+impl Hosts {
+    fn new(seed: u64) -> Self {
+        let rig = Rig::running_on_machines(MACHINES * WORKERS, WORKERS).quiet();
+        Self { rig, rng: StdRng::seed_from_u64(seed), levels: [0.0; MACHINES], stopped: None }
+    }
+
+    /// Draws the next two seconds.
+    fn wander(&mut self) {
+        let members = self.rig.members();
+        let mut normal = || (0..12).map(|_| self.rng.random::<f64>()).sum::<f64>() - 6.0;
+        for (machine, workers) in self.rig.workers.chunks_mut(WORKERS).enumerate() {
+            let level = &mut self.levels[machine];
+            *level = 0.875 * *level + 0.27 * normal();
+            let usual = if machine < 3 { 0.056 } else { 0.028 };
+            let lost = (usual * (*level + 0.32 * normal()).exp()).min(0.25);
+            for (place, worker) in workers.iter_mut().enumerate() {
+                // An idle guest loses nothing.
+                let lost = if members.contains(&(machine * WORKERS + place)) { lost } else { 0.0 };
+                let share = 1.0 - lost * if place == 0 { 1.9 } else { 1.0 };
+                (worker.engine_share, worker.cpu_probe_share) = (share, share);
+                worker.lateness = 4.0 * (lost - 0.028) as f32;
+                if self.stopped == Some(machine) {
+                    // It is just short of being evicted.
+                    (worker.engine_share, worker.cpu_probe_share) = (0.56, 0.35);
+                }
+            }
+        }
+    }
+
+    fn run(&mut self, seconds: u64) -> u64 {
+        let turn = |_| {
+            self.wander();
+            self.rig.run(2000)
+        };
+        (0..seconds / 2).map(turn).sum()
+    }
+
+    /// Stops a member's machine, and returns the milliseconds until it has left.
+    fn stop_one(&mut self) -> Option<u64> {
+        let machine = self.rig.members().into_iter().max()? / WORKERS;
+        self.stopped = Some(machine);
+        let time = (100..=30_000).step_by(100).find(|time| {
+            if time % 2000 == 100 {
+                self.wander();
+            }
+            self.rig.run(100);
+            self.rig.members().iter().all(|it| it / WORKERS != machine)
+        });
+        self.stopped = None;
+        time
+    }
+}
+
+/// For two minutes, six workers lose a fifth of their time, and one after another loses far more.
+fn views_in_a_crowd(workers_a_machine: usize, seed: u64) -> u64 {
+    let mut rig = Rig::running_on_machines(6, workers_a_machine).quiet();
+    let mut rng = StdRng::seed_from_u64(seed);
+    let turn = |_| {
+        let unlucky = rng.random_range(0..6);
+        for (index, worker) in rig.workers.iter_mut().enumerate() {
+            let share = rng.random_range(if index == unlucky { 0.35..0.5 } else { 0.75..0.85 });
+            (worker.engine_share, worker.cpu_probe_share) = (share, share);
+        }
+        rig.run(3000)
+    };
+    (0..40).map(turn).sum()
+}
+
+#[test]
+fn noisy_hosts_cost_under_two_views_a_minute_and_a_stopped_machine_goes_within_three_seconds() {
+    let mut hosts = Hosts::new(0);
+    let mut views = 0;
+    for _ in 0..3 {
+        views += hosts.run(60);
+        let time = hosts.stop_one();
+        assert!(time.is_some_and(|it| it <= 3000), "{time:?}");
+    }
+    // The stopped machine returns twice.
+    assert!(views < 6 + 2, "{views}");
+}
+
+#[test]
+fn a_machine_that_is_crowded_for_everyone_relieves_nobody() {
+    assert_eq!(views_in_a_crowd(6, 0), 0);
+}
