@@ -100,6 +100,9 @@ We had expected the plain rule to do, and it changed nothing. A spell of noise d
 | A severe case always takes a mild one's place. | Not built. The return would come first, and it waits for loads. |
 | **A severe case does not count the mild ones.** They return only if the others lack memory or CPU time. | Chosen. Up to two thirds can be out, if the rest have room. |
 
+**A zone that is lost afterwards.** A relief needs the state to fit in half of the memory of those who stay, but a failure can then take many of them. The failover took spares back only if the state exceeded all the memory that was left.
+Now all relieved workers return, in a planned move, as soon as it exceeds half. So the cluster ends with the workers that it would have had without any relief. Keeping room for a lost zone beforehand would forbid most reliefs of a full cluster.
+
 **Result,** on three other seeds, of which the row for 40% used two. The old rules include the patience.
 
 | | before | after |

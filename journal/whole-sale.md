@@ -134,8 +134,3 @@ That is one run of under four minutes, so it cannot say what each change gave.
 - Relief now [weighs its cost, and keeps room for the worst machine](relief.md#weighing-a-relief-against-its-cost). That has run only against a model of these hosts.
 - Relief may cost more than it gains on such hosts. We have no run without it.
 - A bulk load of random text is limited by the leader, and nothing keeps one checkpoint from growing to the limit on unsaved writes.
-
-## A rule for relief that is not in the tree
-
-Commit ac233bae relieves a worker once it has cost the others more than a move would, and keeps room for severe cases. In the coordinator's rig, with noise fitted to this sale, five minutes had 2 to 8 views instead of 49 to 56,
-and a machine that was stopped for two thirds of the time left in 1.5 to 2.2 s instead of a median of 13.7. One that lost 40% took longer, 20.8 s. It has not run on real processes.

@@ -9,6 +9,7 @@
 //! `lateness` finds who is worth a move, and that move needs room. The others must have the memory and the CPU
 //! time, and at most a third of the workers are out at once, since there is always a next slowest. Mild cases
 //! never take a severe one's room: it does not count them in its third, and they return if the others need them.
+//! All return if a later failure leaves the members short of memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,8 +26,8 @@ pub(super) struct Relief {
     /// By incarnation, when each member or its machine was last found that slow. That is remembered for a
     /// while, since the move itself slows the others.
     slow: BTreeMap<(Severity, u64), Duration>,
-    /// The incarnations that are out as mild cases.
-    mild: BTreeSet<u64>,
+    /// The incarnations that have been relieved, and have not returned.
+    out: BTreeMap<u64, Severity>,
     /// Set when a move did not fit after all. Each such attempt gets calls refused for a moment.
     paused_until: Duration,
     lateness: Lateness,
@@ -55,9 +56,12 @@ impl Relief {
     }
 
     pub(super) fn view_changed(&mut self, is_resting: impl Fn(u64) -> bool) {
-        let found = self.slow.keys().map(|(_, worker)| *worker);
-        self.mild.extend(found.filter(|it| !self.slow.contains_key(&(Severity::Severe, *it))));
-        self.mild.retain(|it| is_resting(*it));
+        self.out.extend(self.slow.keys().map(|(severity, worker)| (*worker, *severity)));
+        self.out.retain(|worker, _| is_resting(*worker));
+    }
+
+    fn mild(&self) -> BTreeSet<u64> {
+        self.out.iter().filter(|it| *it.1 == Severity::Mild).map(|it| *it.0).collect()
     }
 
     pub(super) fn wants_cpu_probes(&self) -> bool {
@@ -80,15 +84,18 @@ impl Relief {
         self.without(*worst, now, health, resting).filter(|staying| have_room(staying, health))
     }
 
-    /// The mild cases that must return, since the others have no room for a severe one's work.
+    /// The workers that must return, since the members have no room for the state, or for a severe case's work.
     pub(super) fn recalled(
         &self,
         now: Duration,
         health: &ClusterHealth<'_>,
         resting: usize,
     ) -> BTreeSet<u64> {
+        if !self.out.is_empty() && Room::of(health.members, health) < Room::Enough {
+            return self.out.keys().copied().collect();
+        }
         match self.without(Severity::Severe, now, health, resting) {
-            Some(staying) if !have_room(&staying, health) => self.mild.clone(),
+            Some(staying) if !have_room(&staying, health) => self.mild(),
             _ => BTreeSet::new(),
         }
     }
@@ -107,7 +114,8 @@ impl Relief {
         if leaving == 0 || now < self.paused_until {
             return None;
         }
-        let mild = health.present().filter(|it| self.mild.contains(&it.member.incarnation));
+        let mild = self.mild();
+        let mild = health.present().filter(|it| mild.contains(&it.member.incarnation));
         let milder = if severity == Severity::Severe { mild.count() } else { 0 };
         (3 * (leaving + resting.saturating_sub(milder)) <= members + resting)
             .then(|| health.members.iter().filter(|it| !leaves(it)).cloned().collect())

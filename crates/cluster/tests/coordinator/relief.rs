@@ -214,3 +214,16 @@ fn a_milder_case_returns_if_a_severe_one_needs_its_memory() {
     assert_eq!((rig.run(3000), rig.run(20_000)), (2, 0));
     assert!(rig.members().len() == 3 && !rig.members().contains(&1));
 }
+
+#[test]
+fn relieved_workers_return_if_a_lost_zone_leaves_the_others_short_of_memory() {
+    let mut rig = Rig::running_in_zones(12, 1, Some(3)).quiet();
+    rig.held_bytes = 7000 << 20;
+    for (worker, share) in [(1, 0.6), (2, 0.35), (4, 0.35), (5, 0.35)] {
+        give(&mut rig, worker..worker + 1, share);
+        assert_eq!(rig.run(5000), 1);
+    }
+    rig.frozen = [0, 3, 6, 9].map(Node::Worker).into();
+    rig.run(3000);
+    assert_eq!((rig.members(), rig.run(30_000)), (vec![1, 2, 4, 5, 7, 8, 10, 11], 0));
+}
