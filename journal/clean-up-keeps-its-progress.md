@@ -1,8 +1,5 @@
 # Clean-up keeps its progress
 
-**This change is not in the tree.** It is commits 776a60c0 to ce020a33, which we reverted. With them, the simulator's `two_hundred_more_seeds_purge_what_was_deleted` fails at seeds 35, 72, 79, 106 and 111:
-a purge without faults takes too long. We have not traced why. The hold for standbys' loads and the running audit both outlast a view, and either could delay a purge. The rest of this entry describes that change.
-
 **Problem.** While 300 GB were loaded on separate machines, the store was overloaded and views were frequent. No clean-up succeeded for 23 minutes, and the store held 548 GB for 321 live.
 The logs show three clean-ups in that time, each ended by one request with "no answer in 10s". The code showed why so few began.
 
@@ -29,8 +26,17 @@ The rule for what is garbage has not changed, and does not depend on the time or
   and a view assumes that loads are running until its first epoch says otherwise. As before, the hold ends at the load's timeout or with a new worker 0. Such a load begins again from the next checkpoint.
 - **Repeated deletes.** A name is never used again, so garbage stays garbage however late a delete lands.
 
+## Why we reverted it once
+
+With this change, five of the simulator's 200 seeds for purges failed: a purge without faults took too long. We reverted it (fc96ea97), and suspected the hold for standby loads. That guess was wrong.
+
+The worker's effects have two hosts, the node and the simulator. We had changed what `LeaveView` cancels only in the node. The simulator's host still dropped an audit at the end of its view.
+The worker then waited for that answer for ever, began no other audit, and never trimmed again. Now both hosts do what `Effect::Audit` says: only the next audit cancels one.
+The test's limits, seeds and workload are unchanged. The simulator now also runs the late answers, which it never saw before.
+
 ## Not built
 
+- A worker that gives up on an old audit after some time would have passed with either host. But it brings back the first problem whenever a listing takes longer than that time.
 - Cleaning without an audit would remove the check of [L8](bugs/L8.md).
 - Keeping only the audit is not enough: the new view plans its trim at the newest checkpoint, which that audit does not supersede.
 - Our first draft repeated requests inside `clean`, and so failed `clean_up_deletes_nothing_unless_it_has_read_every_manifest`. The worker now wraps the store, as it does for pacing.

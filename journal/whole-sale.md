@@ -55,7 +55,7 @@ Some of those tests passed, so healthy workers were evicted 27 times as `Blockin
 **The fourth collapse did not end by itself.** We stopped the load at 274 GB, after 29 minutes. Then we froze the coordinators, and let each machine reach only one S3 gateway. The checkpoint was complete 25 s later. We undid both before the sale.
 A back-off between copies (693d5d11) was not enough in a model, and [another rule](busy-store.md) replaced it.
 
-**No clean-up succeeded for 23 minutes,** which left 230 GB of garbage. Each view ends the audit that must come first, and one failed request ended a clean-up. [A fix](clean-up-keeps-its-progress.md) delayed purges, and is not in the tree.
+**No clean-up succeeded for 23 minutes,** which left 230 GB of garbage. Each view ends the audit that must come first, and one failed request ended a clean-up. [That has since changed](clean-up-keeps-its-progress.md).
 
 **The log reached its 24th term with no fault.** We first blamed twelve extra gateways, but the elections went on without them. Each burst that we traced began with late records, mostly at a new view.
 A previewed record that is not in the log after 100 ms goes into the cut, which is not compressed and goes to every machine. The leader then sent 200 to 500 MB/s instead of 30, which made more records late. At most 1 MiB of previews may now wait (97ae1d77).

@@ -20,7 +20,7 @@
 use std::collections::BTreeSet;
 
 use epochwright_cluster::Checkpoint;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
 use crate::name::{ObjectName, Origin};
 use crate::{Error, Snapshots};
@@ -80,7 +80,9 @@ impl Snapshots {
         };
         let deletes =
             stream::iter(dead).map(|object| async move { self.store.delete(&object.name).await });
-        deletes.buffer_unordered(self.tuning.parallel_requests).try_collect::<()>().await?;
-        Ok(cleaned)
+        // A delete that fails does not keep the others from being tried.
+        let answers: Vec<_> =
+            deletes.buffer_unordered(self.tuning.parallel_requests).collect().await;
+        answers.into_iter().collect::<Result<(), _>>().map(|()| cleaned)
     }
 }

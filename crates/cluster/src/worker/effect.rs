@@ -94,7 +94,8 @@ pub enum Effect {
     ClaimStore(Secret),
     /// Find the newest epoch of which this cluster's store has a snapshot. It outlives the view.
     InspectStore(Secret),
-    /// Check that the store has every object of this checkpoint.
+    /// Check that the store has every object of this checkpoint. It outlives the view, and only the
+    /// next audit cancels it. The worker trims nothing until it has the answer.
     Audit {
         view: ViewNumber,
         checkpoint: Checkpoint,
@@ -130,7 +131,7 @@ pub enum Effect {
         wanted: Absent,
         with_neighbours: bool,
     },
-    /// Cancel the readers of shards and attachments, an audit, and all that `OpenSnapshots` began.
+    /// Cancel the readers of shards and attachments, and all that `OpenSnapshots` began.
     LeaveView,
 
     /// Delete everything before the trim point. If that fails, the next trim makes up for it.

@@ -23,7 +23,7 @@
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `run-intending MS W..` | let that time pass in silence, with a call and an intent for that view every 100 ms |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
-//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `feeds`, or `W`'s control reads |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `audits`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `lose-held` | drop the effects that were held |
 //! | `break W W`, `heal W W` | a link |
@@ -184,6 +184,7 @@ scenarios! {
     calls_behind_a_long_recovery
     trimming
     trimming_during_a_move
+    trimming_across_views
     divergence
     accepted_divergence
     versions

@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::insistent::insist;
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part};
 
@@ -255,8 +256,8 @@ impl ObjectStore for Failover {
         // late, and every gateway would be asked for all of it.
         let (mut listed, mut token) = (Vec::new(), None::<String>);
         loop {
-            let asking = self.hedged_request(PAGE_BYTES, |it| it.pages.page(token.as_deref()));
-            let (page, next) = asking.await?;
+            let ask = || self.hedged_request(PAGE_BYTES, |it| it.pages.page(token.as_deref()));
+            let (page, next) = if token.is_some() { insist(ask).await? } else { ask().await? };
             listed.extend(page);
             if next.is_none() {
                 return Ok(listed);
@@ -324,6 +325,30 @@ mod tests {
             let token = first.as_ref().map(|object| object.name.clone());
             Ok((first.into_iter().collect(), token))
         }
+    }
+
+    /// Fails every other request for a page.
+    struct Flaky(Fake, AtomicUsize);
+
+    #[async_trait]
+    impl ListPages for Flaky {
+        async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error> {
+            match self.1.fetch_add(1, Ordering::Relaxed) % 2 {
+                0 => self.0.page(token).await,
+                _ => Err(Error::unavailable("busy")),
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_goes_on_from_a_page_that_failed() {
+        let objects = Arc::<MemoryStore>::default();
+        let pages = Arc::new(Flaky(Fake(objects.clone(), SOUND), AtomicUsize::new(0)));
+        let store = Failover::new(vec![(objects as _, pages as _)]);
+        for n in 0..10 {
+            store.put(&n.to_string(), Bytes::new()).await.unwrap();
+        }
+        assert_eq!(store.list().await.unwrap().len(), 10);
     }
 
     #[tokio::test(start_paused = true)]

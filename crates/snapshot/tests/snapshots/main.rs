@@ -2,6 +2,7 @@
 
 mod backup;
 mod bounds;
+mod clean;
 mod cluster;
 mod damage;
 mod expiry;

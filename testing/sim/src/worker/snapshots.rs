@@ -25,6 +25,7 @@ const FIRST_WORKER_WAIT: Duration = Duration::from_secs(1);
 pub(super) struct StoreTasks {
     snapshots: Snapshots,
     loads: Rc<Scope>,
+    audit: Rc<Scope>,
     /// All that belongs to the present view.
     writing: Rc<Scope>,
     saves: Option<mpsc::UnboundedSender<Snapshot>>,
@@ -38,6 +39,7 @@ impl StoreTasks {
         Self {
             snapshots,
             loads: Scope::inside(&process.scope),
+            audit: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
             saves: None,
             lookups: None,
@@ -61,14 +63,18 @@ impl StoreTasks {
         });
     }
 
-    pub(super) fn audit(&self, host: &Host, view: ViewNumber, checkpoint: Checkpoint) {
+    pub(super) fn audit(&mut self, host: &Host, view: ViewNumber, checkpoint: Checkpoint) {
         let snapshots = self.snapshots.clone();
-        host.spawn(&self.writing, async move |host| {
+        self.audit.renew();
+        host.spawn(&self.audit, async move |host| {
             let loss = persist(&host, async || snapshots.find_loss(&checkpoint).await).await;
             let mut loss = loss.expect("damage is reported as a loss");
             let world = &host.world;
             if loss.is_some() && world.log.borrow().control.view_number() == view {
                 world.fail(format!("checkpoint {} fails its audit: {loss:?}", checkpoint.epoch));
+            }
+            if world.log.borrow().control.view_number() != view {
+                world.count("audits that outlasted their view");
             }
             // A false alarm has stacks saved again, and later loads show whether they are right.
             if world.audits_fail.get() == Some(true) || (world.is_fault_period() && world.one_in(6))

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use epochwright_engine::{Epoch, PartitionId};
 
-use crate::worker::{Context, Effect, Halt, Wake};
-use crate::{ControlLog, ViewNumber};
+use crate::worker::{Context, Effect, Halt, TrimPoint, Wake};
+use crate::{Checkpoint, ControlLog, ViewNumber};
 
 /// One partition's entries of one [kind](epochwright_engine::kind).
 pub(crate) type Stack = (PartitionId, u8);
@@ -63,7 +63,14 @@ pub(crate) struct StoreWatch {
     /// What the last process in this worker's folder has left.
     pub(crate) witness: Witness,
     inspection: Inspection,
-    /// The view in which an audit is running.
+    /// The next trim, and its time. The delay protects readers that are a little behind.
+    next_trim: Option<(TrimPoint, Duration)>,
+    /// The store is cleaned only up to this checkpoint, until this time, because standbys are being
+    /// loaded from it or from a later one. They need nothing from the logs.
+    pub(crate) kept_for_loads: Option<(Checkpoint, Duration)>,
+    /// The last view in which this was worker 0.
+    trims_in: ViewNumber,
+    /// The view in which the running audit began.
     auditing: Option<ViewNumber>,
     /// The checkpoint of the last audit that stopped the cluster, and when to audit it again.
     failed: Option<(Epoch, Duration)>,
@@ -141,10 +148,30 @@ impl StoreWatch {
         };
     }
 
+    /// Worker 0's next trim, once it is due. It and its audit outlast a view, since a listing of a
+    /// large store may take longer than one.
+    pub(crate) fn take_trim(&mut self, cx: &mut Context) -> Option<TrimPoint> {
+        let last_view = std::mem::replace(&mut self.trims_in, cx.history.view_number());
+        let (now, newest) = (cx.now.elapsed, cx.history.base());
+        if cx.history.checkpoint()?.view.number > last_view {
+            // Another worker 0 has announced a checkpoint since, and may have trimmed further.
+            (self.next_trim, self.kept_for_loads) = (None, None);
+        }
+        let mut next = self.next_trim.take();
+        let due = next.take_if(|(old, at)| {
+            *at <= now
+                && old.checkpoint.epoch < newest
+                && self.has_superseded(cx, old.checkpoint.epoch)
+        });
+        self.next_trim =
+            next.or_else(|| Some((cx.history.trim_point()?, now + cx.settings.trim_gap)));
+        due.map(|(trim_point, _)| trim_point)
+    }
+
     /// Whether the cluster can recover without anything up to the checkpoint at `epoch`. If that is
     /// not known, an audit of the newest checkpoint begins.
-    pub(crate) fn has_superseded(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
-        if self.whole <= epoch && self.failed.is_none() {
+    fn has_superseded(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
+        if self.whole <= epoch && self.failed.is_none() && self.auditing.is_none() {
             self.audit(cx);
         }
         self.whole > epoch
@@ -197,6 +224,15 @@ impl StoreWatch {
         // Any new checkpoint replaces a manifest. If that one's is gone too, the usual ones will do.
         self.needs_checkpoint = stops_recovery && stacks.is_empty() && !was_failing;
         self.unsaved = self.untried(view, stacks);
+    }
+
+    /// An audit has outlasted its view. A loss does not count, since a later view may have cleaned
+    /// that checkpoint away. Nor does such an audit let a cluster that has stopped take calls again.
+    pub(crate) fn audited_late(&mut self, view: ViewNumber, checkpoint: Epoch, is_whole: bool) {
+        self.auditing.take_if(|began_in| *began_in == view);
+        if is_whole && self.failed.is_none() {
+            self.whole = self.whole.max(checkpoint);
+        }
     }
 
     pub(crate) fn found_damage(&mut self, view: ViewNumber, stacks: Vec<LostStack>) {

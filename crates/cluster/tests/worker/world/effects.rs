@@ -19,6 +19,7 @@ impl World {
             Effect::Load { .. } => "loads",
             Effect::ClaimStore(_) => "claims",
             Effect::InspectStore(_) => "listings",
+            Effect::Audit { .. } => "audits",
             _ => "",
         };
         if self.held.contains(kind) {

@@ -16,7 +16,9 @@ use epochwright_engine::{
     Absent, Application, Changes, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
 };
-use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner};
+use epochwright_snapshot::{
+    Error, Insistent, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner,
+};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
@@ -146,7 +148,7 @@ impl Storage {
     }
 
     pub(super) fn audit(&mut self, view: ViewNumber, checkpoint: Checkpoint) {
-        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
+        let (snapshots, retry) = (self.snapshots.snapshots.through(Insistent), self.retry);
         let metrics = self.metrics.clone();
         self.audit = Some(self.inbox.spawn(|inbox| async move {
             let loss = retry.until_available(|| snapshots.find_loss(&checkpoint)).await;
@@ -214,7 +216,7 @@ impl Storage {
 
     pub(super) fn close(&mut self) {
         (self.saver, self.lookups, self.fetches) = (None, None, None);
-        (self.audit, self.clean) = (None, None);
+        self.clean = None;
     }
 
     pub(super) fn load(
@@ -301,6 +303,7 @@ impl Storage {
                     snapshots
                         .get(&oldest_kept.view)
                         .await?
+                        .through(Insistent)
                         .clean_except(&oldest_kept, &pinned)
                         .await
                 };
