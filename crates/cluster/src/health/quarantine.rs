@@ -37,7 +37,7 @@ use epochwright_engine::{
 use serde::{Deserialize, Serialize};
 
 use super::reports::ScreenedBatches;
-use super::streak::Streak;
+use super::streak::{Loss, Streak};
 use super::suspect::{Ending, Suspect};
 use crate::tuning::TUNING;
 use crate::{CrashKind, CrashReport, ScreenedBatch, SuspectState, View, ViewNumber};
@@ -194,10 +194,14 @@ impl Quarantine {
         // A killed worker reports only once it has restarted. Until then its call must not kill the next.
         let named = self.suspects.values_mut().filter(|it| it.needs_decision());
         named.for_each(|suspect| suspect.since = None);
+        let loss = loss(ended, next);
+        if self.streak.excuses_rest_of_machine(loss) {
+            return;
+        }
         if next.follows_outage && self.streak.excuses_outage() {
             return;
         }
-        self.streak.fail(lost_only_machines(ended, next));
+        self.streak.fail(loss);
         let requests =
             open.values().flat_map(|it| it.requests.iter().map(|id| (*id, it.requests.len())));
         for (request, size) in BTreeMap::from_iter(requests) {
@@ -341,14 +345,19 @@ impl Quarantine {
     }
 }
 
-/// Whether the workers that are gone made up whole machines of several workers, while others went on.
-/// Bad input usually kills a process, and leaves that process's neighbours or its successor.
-fn lost_only_machines(ended: &View, next: &View) -> bool {
+fn loss(ended: &View, next: &View) -> Loss {
     let on =
         |view: &View, machine| view.members.iter().filter(|it| it.machine() == machine).count();
     let gone = Vec::from_iter(ended.members.iter().filter(|it| !next.members.contains(it)));
-    (1..ended.members.len()).contains(&gone.len())
-        && gone.iter().all(|it| on(ended, it.machine()) > 1 && on(next, it.machine()) == 0)
+    if !(1..ended.members.len()).contains(&gone.len())
+        || gone.iter().any(|it| on(next, it.machine()) > 0)
+    {
+        Loss::Partial
+    } else if gone.iter().all(|it| on(ended, it.machine()) > 1) {
+        Loss::Machines
+    } else {
+        Loss::LastWorkers
+    }
 }
 
 impl QuarantineDecisions {
@@ -471,6 +480,36 @@ mod tests {
             })
         };
         assert_eq!([0, 10].map(views_until_screening), [Some(7), None]);
+    }
+
+    /// Whether input is screened after views with these numbers of workers, eight on each machine.
+    fn screens_after(sizes: &[u8], has_cuts_between: bool) -> bool {
+        let member = |n: u8| crate::Member {
+            name: n.to_string(),
+            machine: Some((n / 8).to_string()),
+            ..crate::Member::default()
+        };
+        let sized =
+            |number, size| View { members: (0..size).map(member).collect(), ..view(number, false) };
+        let mut quarantine = Quarantine::default();
+        quarantine.cut(0, true);
+        for (number, pair) in (1..).zip(sizes.windows(2)) {
+            if number == 1 || has_cuts_between {
+                quarantine.cut(20_000_000 + number, number > 1);
+            }
+            let (ended, next) = (sized(number, pair[0]), sized(number + 1, pair[1]));
+            quarantine.end_view(&ended, &next, false, ScreenedBatches::new());
+        }
+        quarantine.streak.screens()
+    }
+
+    #[test]
+    fn a_machine_that_is_evicted_in_parts_is_one_failure() {
+        assert!(!screens_after(&[96, 95, 89, 88], false));
+        assert!(!screens_after(&[96, 95, 94, 93, 92, 91, 90, 89, 88], false));
+        assert!(screens_after(&[96, 95, 90, 89], false));
+        assert!(screens_after(&[96, 95, 89, 88], true));
+        assert!(screens_after(&[96, 95, 88, 87, 80, 79, 72], false));
     }
 
     #[test]

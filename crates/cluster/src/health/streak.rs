@@ -25,10 +25,26 @@ pub(crate) struct Streak {
     outages: u8,
     #[serde(skip_serializing_if = "is_default")]
     resumed: Option<u64>,
+    /// The recurrences when a machine first lost some of its workers, if no cut has come since.
+    /// A checkpoint comes with a cut, so this is never stored.
+    #[serde(skip)]
+    at_partial_loss: Option<u8>,
+}
+
+/// Which workers a view has lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Loss {
+    /// Some of them have left a neighbour or a successor on their machine, or nobody went on.
+    Partial,
+    /// Their machines have no workers left, but one of them had only one.
+    LastWorkers,
+    /// Whole machines of several workers. Bad input usually kills only a process.
+    Machines,
 }
 
 impl Streak {
     pub(super) fn cut(&mut self, time: u64) {
+        self.at_partial_loss = None;
         if self.cuts == 0 {
             self.first_cut = time;
         }
@@ -48,7 +64,22 @@ impl Streak {
         self.outages <= TUNING.quarantine.max_excused
     }
 
-    pub(super) fn fail(&mut self, lost_machines: bool) {
+    /// A dying machine's workers can be evicted one by one. Once the last has gone with no cut
+    /// between them, those views count as one failure.
+    pub(super) fn excuses_rest_of_machine(&mut self, loss: Loss) -> bool {
+        if loss != Loss::Partial
+            && self.excused < TUNING.quarantine.max_excused
+            && let Some(recurrences) = self.at_partial_loss.take()
+        {
+            self.recurrences = self.recurrences.min(recurrences);
+            self.excused += 1;
+            return true;
+        }
+        false
+    }
+
+    pub(super) fn fail(&mut self, loss: Loss) {
+        let lost_machines = loss == Loss::Machines;
         let is_late = !self.screens() && self.has_run_for(TUNING.quarantine.soon);
         if self.is_calm() {
             self.forget_failures();
@@ -58,6 +89,9 @@ impl Streak {
             self.recurrences = self.recurrences.saturating_add(1);
         }
         self.cuts = 0;
+        if loss == Loss::Partial {
+            self.at_partial_loss.get_or_insert(self.recurrences);
+        }
     }
 
     pub(crate) fn forget_failures(&mut self) {
@@ -90,7 +124,7 @@ fn failures_that_come_seconds_apart_start_screening_later() {
             streak.cut(time);
             time += if view == 1 { 20_000_000 } else { gap };
             streak.cut(time);
-            streak.fail(false);
+            streak.fail(Loss::Partial);
             streak.screens()
         })
     };
