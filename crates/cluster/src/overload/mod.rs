@@ -18,7 +18,8 @@
 //! record never gives way for long.
 //!
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
-//! queues are shed. Each reply names its flow, and the gateway then throttles that flow.
+//! queues are shed. Each reply names its flow, and the gateway then throttles that flow. A flow's
+//! queue does not count while its rate is far below another's, since one batch may be all of it.
 //!
 //! **One overloaded flow.** If a flow is offered several times what it gets while others get all
 //! that they ask for, it has little to lose. Its part of each epoch is then kept small. It is
@@ -44,7 +45,8 @@ pub use crate::tuning::overload::Tuning;
 
 /// An epoch may use the quota of up to this many before it that could take no input.
 const SAVED_EPOCHS: u32 = 3;
-/// A flow's late calls are shed only if its queue is at least this part of the longest one.
+/// A flow's late calls are shed only if its rate is at least this part of the highest one, and its
+/// queue this part of the longest.
 const HEAVY_SHARE: f64 = 0.25;
 
 /// What a shard gives to one epoch.
@@ -64,7 +66,10 @@ pub struct Scheduler {
     /// The calls that gateways have reported as throttled since the last epoch.
     throttled: u64,
     hot_entities: HotEntities,
-    /// A moving average of the work that each flow left in the queue.
+    /// The work that each flow got in about the [`Tuning::hold`] before `shared_at`.
+    served: BTreeMap<Flow, f64>,
+    shared_at: Duration,
+    /// A moving average of the work that each flow with a high rate left in the queue.
     backlogs: BTreeMap<Flow, f64>,
     /// The flows that left the most.
     heavy: Vec<Flow>,
@@ -134,7 +139,7 @@ impl Scheduler {
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
             let gives_way = now < self.growing_until.max(self.shedding_until);
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
-            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer);
+            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer, now);
             self.choose(queue, late, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
@@ -157,6 +162,7 @@ impl Scheduler {
         late: usize,
         [mut quota, limit, usual]: [f64; 3],
         sizer: &EpochSizer,
+        now: Duration,
     ) {
         let (longest, max_debt) = (self.longest().0, quota * sizer.shards);
         // For each flow: what it asks for at once, what it asks for in all, and its share.
@@ -182,12 +188,25 @@ impl Scheduler {
             }
         }
 
+        let passed = now.saturating_sub(std::mem::replace(&mut self.shared_at, now));
+        let kept = (-passed.div_duration_f64(sizer.tuning.hold)).exp();
+        self.served.values_mut().for_each(|work| *work *= kept);
+        self.served.retain(|_, work| *work > 1e-3);
+        let mut offered = self.served.clone();
+        flows.iter().for_each(|(flow, [_, all, _])| *offered.entry(*flow).or_default() += all);
+        offered.insert(NO_FLOW, 0.0);
+        let high_rate = offered.values().copied().fold(0.0, f64::max) * HEAVY_SHARE;
+
         let earlier = std::mem::take(&mut self.shares);
         self.backlogs.values_mut().for_each(|backlog| *backlog *= size::KEPT);
         for (flow, [_, all, share]) in flows {
             let debt = earlier.get(&flow).map_or(0.0, |left| (-left).clamp(0.0, max_debt));
             self.shares.insert(flow, if share < all - 1e-6 { share - debt } else { f64::MAX });
-            *self.backlogs.entry(flow).or_default() += all - share;
+            *self.served.entry(flow).or_default() += share;
+            // The longest queue's rate may be low only because of `limit` and the gateways' throttles.
+            if offered[&flow] >= high_rate || flow == longest {
+                *self.backlogs.entry(flow).or_default() += all - share;
+            }
         }
         self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-6);
         let min = self.longest().1 * HEAVY_SHARE;
