@@ -59,12 +59,25 @@ But **the steady sender of batches lost 3 and 4% of its calls** in two of four r
 The margin now comes from how much the function's own rate has varied between neighbouring windows. Its plain variance would count the overload's unnoticed beginning as noise.
 The price is that a function with uneven traffic must grow more before it keeps the mix. We have not measured TPC-C again.
 
-Two findings are open:
+One finding is open. A bystander that began with two floods lost 5 of 1,156 calls in one of three runs, on a starved machine. We do not know why.
 
-- **Workers can shed a modest function's large batches during a flood.** In the test bed, two batches of 400 a second need under 1% of the cluster, yet 1,467 of their calls were refused in five seconds.
-  The count is the same without the rule for the mix. A reader calls a flow heavy by the length of its queue there, and not by its rate. To see it, add `(500, 400)` to the cases of
-  `a_flood_costs_nothing_to_a_steady_function_whose_calls_come_in_batches`.
-- A bystander that began with two floods lost 5 of 1,156 calls in one of three runs, on a starved machine. We do not know why.
+### Large batches beside a flood
+
+The check also found that workers shed a modest function's large batches. In the test bed, two batches of 400 a second need under 1% of the cluster, yet 1,467 of their calls were refused in five seconds.
+A reader called a flow heavy by the length of its queue alone. A batch lands on one reader, where a throttled flood's queue is short.
+
+Now a queue counts only if its function's rate is at least a quarter of the highest. We tried two measures of that rate. These are the batches' refused calls in five runs together, beside a flood of 1.4 times the capacity, and of ten times:
+
+| batches | by the reader's own rates | by the cluster's time on each function (chosen) |
+|---|--:|--:|
+| 400, twice a second | 105 and 0 | 0 and 0 |
+| 1,000, twice a second | 21,902 and 2,865 | 0 and 0 |
+| 4,000, every two seconds | 18,504 and 12,928 | 0 and 0 |
+
+The first passed the failing test, but a few batches are a high rate for one reader of eight. Every worker already hears the cluster's costs, so the second needs no message. The test bed's figures for goodput and latency did not change.
+
+Two queues count whatever their rate. One is the longest so far, since the limit on a flood lowers its rate. The other has a call that has waited for 1.75 s, since calls that never run have no rate.
+So a batch that takes longer than that at its reader's fair share can still be shed. No test covers that bound, and none of this has been measured on a real cluster.
 
 ## What it leaves
 
@@ -74,4 +87,3 @@ Two findings are open:
 - At 3.5 times the capacity, the test bed's fast cluster has a p99 of 322 ms in the first second. We blamed the removal of `work_per_wait` and put it back, which changed only the tenfold case, from 243 to 178 ms.
 - **The code is longer**, by about 190 lines. `Admission` gathers the reasons to stop input, but none of them went. The readers' own limit on shedding did, since their limit on bytes already bounds it.
   Two of 24 tuning values are now multiples of others, and the mix has two new constants.
-- Commits 819055d3, 96fa0fd0 and b49c4c38 together stop the shedding of a quiet function's batches in the test bed. They have not run on real processes, and are not in the tree.

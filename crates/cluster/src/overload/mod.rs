@@ -19,7 +19,7 @@
 //!
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
 //! queues are shed. Each reply names its flow, and the gateway then throttles that flow. A flow's
-//! queue does not count while its rate is far below another's, since one batch may be all of it.
+//! queue does not count while the cluster spends far more on another function, since it may be one batch.
 //!
 //! **One overloaded flow.** If a flow is offered several times what it gets while others get all
 //! that they ask for, it has little to lose. Its part of each epoch is then kept small. It is
@@ -32,7 +32,7 @@ mod flows;
 mod size;
 mod usage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_engine::{Batch, Trend};
@@ -66,9 +66,6 @@ pub struct Scheduler {
     /// The calls that gateways have reported as throttled since the last epoch.
     throttled: u64,
     hot_entities: HotEntities,
-    /// The work that each flow got in about the [`Tuning::hold`] before `shared_at`.
-    served: BTreeMap<Flow, f64>,
-    shared_at: Duration,
     /// A moving average of the work that each flow with a high rate left in the queue.
     backlogs: BTreeMap<Flow, f64>,
     /// The flows that left the most.
@@ -167,8 +164,15 @@ impl Scheduler {
         let (longest, max_debt) = (self.longest().0, quota * sizer.shards);
         // For each flow: what it asks for at once, what it asks for in all, and its share.
         let mut flows = BTreeMap::<Flow, [f64; 3]>::new();
+        // Whose queues count. The longest may have a low rate only because of `limit`.
+        let mut counted = BTreeSet::from([longest]);
         for (index, record) in queue.iter().enumerate() {
+            // Rates leave out calls that never run, and those too can fill a queue.
+            let is_stuck = now - record.read_at > sizer.tuning.hopeless_wait / 2;
             for group in &record.groups {
+                if sizer.has_high_rate(group.function) || is_stuck && !group.calls.is_empty() {
+                    counted.insert(group.flow);
+                }
                 let work = group.calls.len() as f64 * sizer.weight(group.function);
                 let [first, all, _] = flows.entry(group.flow).or_default();
                 *first += if index < late && self.heavy.contains(&group.flow) { 0.0 } else { work };
@@ -188,23 +192,12 @@ impl Scheduler {
             }
         }
 
-        let passed = now.saturating_sub(std::mem::replace(&mut self.shared_at, now));
-        let kept = (-passed.div_duration_f64(sizer.tuning.hold)).exp();
-        self.served.values_mut().for_each(|work| *work *= kept);
-        self.served.retain(|_, work| *work > 1e-3);
-        let mut offered = self.served.clone();
-        flows.iter().for_each(|(flow, [_, all, _])| *offered.entry(*flow).or_default() += all);
-        offered.insert(NO_FLOW, 0.0);
-        let high_rate = offered.values().copied().fold(0.0, f64::max) * HEAVY_SHARE;
-
         let earlier = std::mem::take(&mut self.shares);
         self.backlogs.values_mut().for_each(|backlog| *backlog *= size::KEPT);
         for (flow, [_, all, share]) in flows {
             let debt = earlier.get(&flow).map_or(0.0, |left| (-left).clamp(0.0, max_debt));
             self.shares.insert(flow, if share < all - 1e-6 { share - debt } else { f64::MAX });
-            *self.served.entry(flow).or_default() += share;
-            // The longest queue's rate may be low only because of `limit` and the gateways' throttles.
-            if offered[&flow] >= high_rate || flow == longest {
+            if counted.contains(&flow) {
                 *self.backlogs.entry(flow).or_default() += all - share;
             }
         }

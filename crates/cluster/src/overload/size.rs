@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Flow, Tuning, Usage};
+use super::{Flow, HEAVY_SHARE, Tuning, Usage};
 
 /// The busiest worker's time for the calls in progress is at least [`Tuning::min_work`]. It is at most
 /// this, plus an epoch's wait for the network.
@@ -55,6 +55,9 @@ pub struct EpochSizer {
     served: f64,
     excess: f64,
     queued: u64,
+    /// Over the same time: the seconds spent on each function, and the most of those.
+    spent: BTreeMap<Flow, f64>,
+    most_spent: f64,
     /// The part of its time that the cluster has lately worked, or did before a flow was overloaded.
     busy: f64,
     heavy_flows: usize,
@@ -108,6 +111,7 @@ impl EpochSizer {
             let [time, calls] = self.costs.entry(*function).or_default();
             let seconds =
                 cost.time.as_secs_f64() + MIN_COST * finished + BYTE_COST * cost.bytes as f64;
+            *self.spent.entry(*function).or_default() += seconds;
             average(time, seconds);
             average(calls, finished);
             (usual_cost, ran) = (usual_cost + self.cost(*function) * finished, ran + finished);
@@ -140,6 +144,8 @@ impl EpochSizer {
         let growth = usage.queued as f64 - std::mem::replace(&mut self.queued, usage.queued) as f64;
         self.served = self.served * kept + (usage.started - usage.other_calls) as f64;
         self.excess = self.excess * kept + usage.refused as f64 + growth;
+        self.spent.values_mut().for_each(|seconds| *seconds *= kept);
+        self.most_spent = self.spent.values().copied().fold(0.0, f64::max);
         self.heavy_flows = usage.heavy_flows;
         if !self.has_excess() {
             let busy = work / (usage.took + idle).as_secs_f64();
@@ -182,6 +188,10 @@ impl EpochSizer {
     /// Whether one flow is offered several times what it gets, while other flows are served.
     pub fn has_overloaded_flow(&self, now: Duration) -> bool {
         self.heavy_flows <= 1 && self.has_excess() && now < self.other_calls_until
+    }
+
+    pub(super) fn has_high_rate(&self, function: Flow) -> bool {
+        *self.spent.get(&function).unwrap_or(&0.0) >= self.most_spent * HEAVY_SHARE
     }
 
     fn has_excess(&self) -> bool {

@@ -126,7 +126,7 @@ fn a_flood_costs_nothing_to_a_function_that_is_steady_or_new_or_has_grown_differ
 
 #[test]
 fn a_flood_costs_nothing_to_a_steady_function_whose_calls_come_in_batches() {
-    for (gap, batch) in [(160, 40), (40, 200), (500, 100), (500, 400)] {
+    for (gap, batch) in [(160, 40), (40, 200), (500, 100), (500, 400), (500, 1000)] {
         let mut rng = StdRng::seed_from_u64(1);
         let steady = Vec::from_iter((0..8000).map(|_| usize::from(rng.random_ratio(1, gap))));
         let run = dear_and_cheap(|time| [if time < 3000 { 15 } else { 35 }, steady[time] * batch]);
