@@ -152,6 +152,7 @@ impl EpochSizer {
             self.busy = busy
                 + (self.busy - busy) * (-(took.min(usual) + idle).div_duration_f64(2 * hold)).exp();
         }
+        eprint!("{}", format!("EP t={:.2} took={:.1} work={:.1} idle={:.1} started={} def={} queued={} refused={} rate={:.0} wait={:.1} runs={:.2} least={:.2} quota={:.0} over={} heavy={}\n", now.as_secs_f64(), usage.took.as_secs_f64()*1e3, work*1e3, idle.as_secs_f64()*1e3, usage.started, usage.deferred[1], usage.queued, usage.refused, self.rate, self.wait*1e3, self.runs/self.finished, self.least_runs, self.quota(false), self.has_overloaded_flow(now), self.heavy_flows));
         if usage.other_calls > 0 {
             self.other_calls_until = now + self.tuning.hold + 2 * took;
         }
@@ -178,6 +179,7 @@ impl EpochSizer {
             true => (min / 4.0).max(self.wait / 2.0),
             false => (self.wait / wasted).min(max + self.wait).max(min),
         };
+        let work = if knob(2) > 0.0 { work.min(knob(2) / 1e3) } else { work };
         // No size would make an epoch shorter than one run.
         let work = work.max(2.0 * self.longest_run);
         let in_progress = (self.rate * work).max(if has_overloaded_flow { 1.0 } else { MIN_CALLS });
@@ -187,11 +189,11 @@ impl EpochSizer {
 
     /// Whether one flow is offered several times what it gets, while other flows are served.
     pub fn has_overloaded_flow(&self, now: Duration) -> bool {
-        self.heavy_flows <= 1 && self.has_excess() && now < self.other_calls_until
+        knob(1) == 0.0 && self.heavy_flows <= 1 && self.has_excess() && now < self.other_calls_until
     }
 
     pub(super) fn has_high_rate(&self, function: Flow) -> bool {
-        *self.spent.get(&function).unwrap_or(&0.0) >= self.most_spent * HEAVY_SHARE
+        knob(3) > 0.0 || *self.spent.get(&function).unwrap_or(&0.0) >= self.most_spent * HEAVY_SHARE
     }
 
     fn has_excess(&self) -> bool {
@@ -234,4 +236,10 @@ mod tests {
         }
         assert!(sizer.wait() > Duration::from_millis(25), "{:?}", sizer.wait());
     }
+}
+
+#[allow(dead_code)]
+pub(crate) fn knob(n: usize) -> f64 {
+    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| (0..10).map(|n| std::env::var(format!("K{n}")).map_or(0.0, |v| v.parse().unwrap())).collect());
+    K[n]
 }

@@ -85,7 +85,7 @@ impl BudgetKey {
     fn accounts(self, limits: Limits) -> [(Name, Duration); 2] {
         let function = Name::Function(self.function, self.order.lane());
         let least = if self.order.is_timer() { limits.for_timers } else { Duration::ZERO };
-        [(Name::Entity(self.entity), limits.per_entity), (function, TUNING.budget.per_function)]
+        [(Name::Entity(self.entity), limits.per_entity), (function, TUNING.budget.per_function + Duration::from_millis(knob(0) as u64))]
             .map(|(name, budget)| (name, budget.max(least)))
     }
 }
@@ -231,4 +231,10 @@ impl Budget {
         }
         Err(cause)
     }
+}
+
+#[allow(dead_code)]
+pub(crate) fn knob(n: usize) -> f64 {
+    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| (0..10).map(|n| std::env::var(format!("K{n}")).map_or(0.0, |v| v.parse().unwrap())).collect());
+    K[n]
 }
