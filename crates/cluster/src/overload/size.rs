@@ -53,6 +53,7 @@ pub struct EpochSizer {
     /// Over about the last [`Tuning::hold`]: the calls that ran, and those that were refused or
     /// added to the queues.
     served: f64,
+    other_calls: f64,
     excess: f64,
     queued: u64,
     /// Over the same time: the seconds spent on each function, and the most of those.
@@ -143,6 +144,7 @@ impl EpochSizer {
         self.wait = wait + (self.wait - wait) * if wait < self.wait { 0.5 } else { kept.sqrt() };
         let growth = usage.queued as f64 - std::mem::replace(&mut self.queued, usage.queued) as f64;
         self.served = self.served * kept + (usage.started - usage.other_calls) as f64;
+        self.other_calls = self.other_calls * kept + usage.other_calls as f64;
         self.excess = self.excess * kept + usage.refused as f64 + growth;
         self.spent.values_mut().for_each(|seconds| *seconds *= kept);
         self.most_spent = self.spent.values().copied().fold(0.0, f64::max);
@@ -189,7 +191,7 @@ impl EpochSizer {
 
     /// Whether one flow is offered several times what it gets, while other flows are served.
     pub fn has_overloaded_flow(&self, now: Duration) -> bool {
-        knob(1) == 0.0 && self.heavy_flows <= 1 && self.has_excess() && now < self.other_calls_until
+        knob(1) == 0.0 && self.heavy_flows <= 1 && self.has_excess() && if knob(4) > 0.0 { self.other_calls > self.excess * 1e-3 } else { now < self.other_calls_until }
     }
 
     pub(super) fn has_high_rate(&self, function: Flow) -> bool {
