@@ -92,8 +92,8 @@ impl Gateways {
             None => (self.turn.fetch_add(1, Relaxed), TUNING.first_response_timeout),
             Some(start) => (start, TUNING.later_response_timeout),
         };
-        let index = self.usable_from(start);
-        Attempt { gateways: self, gateway: &self.all[index], index, silence }
+        let (index, is_retry) = (self.usable_from(start), retry_at.is_some());
+        Attempt { gateways: self, gateway: &self.all[index], index, silence, is_retry }
     }
 
     /// The first gateway from `start` on that is not silent and, if possible, has not failed
@@ -160,6 +160,7 @@ pub(crate) struct Attempt<'a> {
     gateway: &'a Gateway,
     index: usize,
     silence: Duration,
+    is_retry: bool,
 }
 
 /// Why an attempt failed.
@@ -186,8 +187,12 @@ impl Attempt<'_> {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Response, AttemptError> {
-        let url = self.gateway.at(path);
-        self.await_part(self.gateways.http.request(method, url).body(body).send()).await
+        let mut request = self.gateways.http.request(method, self.gateway.at(path));
+        if self.is_retry {
+            // Otherwise the retries of a mild overload would look like a flood.
+            request = request.header("epochwright-retry", "1");
+        }
+        self.await_part(request.body(body).send()).await
     }
 
     /// Sends a request without a body, and reads the whole response.

@@ -48,7 +48,8 @@ impl Throttle {
     }
 
     pub(crate) fn gate(&self) -> Gate<'_> {
-        Gate { throttle: self, limiters: self.limiters.load(), refusals: BTreeMap::new() }
+        let (limiters, refusals) = (self.limiters.load(), BTreeMap::new());
+        Gate { throttle: self, limiters, refusals, has_retries: false }
     }
 
     fn nanos(&self, time: Instant) -> u64 {
@@ -73,6 +74,8 @@ pub(crate) struct Gate<'a> {
     throttle: &'a Throttle,
     limiters: Guard<Arc<BTreeMap<Flow, Arc<RateLimiter>>>>,
     refusals: BTreeMap<Flow, u32>,
+    /// The calls were sent before. A retry is no new demand, so its refusal is not counted.
+    pub(crate) has_retries: bool,
 }
 
 impl Gate<'_> {
@@ -89,7 +92,7 @@ impl Gate<'_> {
         let advance =
             |next: u64| (next <= now).then(|| next.max(earliest) + limiter.interval.load(Relaxed));
         let is_allowed = limiter.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
-        if !is_allowed {
+        if !is_allowed && !self.has_retries {
             *self.refusals.entry(*flow).or_default() += 1;
         }
         is_allowed

@@ -128,13 +128,21 @@ impl<'a> Validator<'a> {
         Self { catalog, gate, now, caller, canonicalizer, growth: 0 }
     }
 
+    /// Says whether the client has sent these calls before.
+    pub(crate) fn with_retries(mut self, has_retries: bool) -> Self {
+        self.gate.has_retries = has_retries;
+        self
+    }
+
     pub(crate) fn now(&self) -> Instant {
         self.now
     }
 
     /// Catches up with the time and the throttle, after other tasks have run.
     pub(crate) fn resume(&mut self, throttle: &'a Throttle) {
+        let has_retries = self.gate.has_retries;
         (self.gate, self.now) = (throttle.gate(), Instant::now());
+        self.gate.has_retries = has_retries;
     }
 
     /// Adds the call to `calls` if it is valid or its ID must be checked, unless it is throttled.

@@ -60,7 +60,8 @@ impl Frontend {
         let unparsed_reads = self.backpressure.backlog_reads.charge(likely_reads);
 
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
-        let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller);
+        let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller)
+            .with_retries(head.headers.contains_key("epochwright-retry"));
         let mut rest = &lines[..];
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), unread);

@@ -101,6 +101,26 @@ fn throttling_one_entity_refuses_no_call_to_another() {
 }
 
 #[test]
+fn retries_are_throttled_but_not_reported_as_demand() {
+    for has_retries in [false, true] {
+        let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+        let (mut in_flight, flows) = (in_flight(now), Flows::of("e", "hot", "f"));
+        submit(&mut in_flight, 1, &client, now);
+        let answer = Answer::Overloaded(flows.entity);
+        in_flight.replied([Reply { ticket: 0, answer }].into_iter(), now);
+        let throttle = &in_flight.backpressure.throttle;
+        in_flight.rates.adjust(throttle, now);
+        let mut gate = throttle.gate();
+        gate.has_retries = has_retries;
+        let refused = (0..1000).filter(|_| !gate.allows(flows, now)).count() as u32;
+        drop(gate);
+        in_flight.rates.adjust(throttle, now);
+        assert!(refused > 800);
+        assert_eq!(throttle.take_refusals(), if has_retries { 0 } else { refused });
+    }
+}
+
+#[test]
 fn a_connection_refuses_calls_to_a_throttled_entity_and_no_others() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = in_flight(now);
