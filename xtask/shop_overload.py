@@ -15,7 +15,7 @@ with tempfile.TemporaryDirectory() as d:
         m=json.loads((d/'cluster.json').read_text())
         ws=[n for n in m['processes'] if n['name'].startswith('worker')]
         urls=[n['metrics'] for n in ws]; pids=[n['pid'] for n in ws]; rest=[n['pid'] for n in m['processes'] if n not in ws]
-        L=subprocess.Popen(['target/release/epochwright-load',f'--dir={d}',f'--setup={local.HERE}/load/setup.ndjson',f'--template={local.HERE}/load/sale.ndjson',f'--rate={rate}',f'--duration={secs+5}s'],stdout=subprocess.DEVNULL,stderr=subprocess.DEVNULL)
+        L=subprocess.Popen(['target/release/epochwright-load',f'--dir={d}',f'--setup={local.HERE}/load/setup.ndjson','--template='+os.environ.get('T','examples/shop/load/sale.ndjson'),f'--rate={rate}',f'--duration={secs+5}s'],stdout=subprocess.DEVNULL,stderr=subprocess.DEVNULL)
         def snap():
             c=scrape(urls); c['t']=time.time(); c['cpu']=cpu(pids); c['rest']=cpu(rest); c['load']=cpu([L.pid]); return c
         def row(a,b):

@@ -191,7 +191,7 @@ impl EpochSizer {
 
     /// Whether one flow is offered several times what it gets, while other flows are served.
     pub fn has_overloaded_flow(&self, now: Duration) -> bool {
-        knob(1) == 0.0 && self.heavy_flows <= 1 && self.has_excess() && if knob(4) > 0.0 { self.other_calls > self.excess * 1e-3 } else { now < self.other_calls_until }
+        knob(1) == 0.0 && self.heavy_flows <= 1 && self.has_excess() && if knob(4) > 0.0 { self.other_calls > self.excess / knob(4) } else { now < self.other_calls_until }
     }
 
     pub(super) fn has_high_rate(&self, function: Flow) -> bool {

@@ -61,7 +61,7 @@ impl Frontend {
 
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
         let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller)
-            .with_retries(head.headers.contains_key("epochwright-retry"));
+            .with_retries(head.headers.contains_key("epochwright-retry") && std::env::var("K5").is_ok());
         let mut rest = &lines[..];
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), unread);
