@@ -143,7 +143,9 @@ impl EpochSizer {
         let wait = (wait - transfer).min(usual.as_secs_f64());
         self.wait = wait + (self.wait - wait) * if wait < self.wait { 0.5 } else { kept.sqrt() };
         let growth = usage.queued as f64 - std::mem::replace(&mut self.queued, usage.queued) as f64;
-        self.served = self.served * kept + (usage.started - usage.other_calls) as f64;
+        let served = self.served * kept + (usage.started - usage.other_calls) as f64;
+        // Holding a flow back must not itself become the reason to hold it back.
+        self.served = if knob(6) > 0.0 && self.has_overloaded_flow(now) { served.max(self.served) } else { served };
         self.other_calls = self.other_calls * kept + usage.other_calls as f64;
         self.excess = self.excess * kept + usage.refused as f64 + growth;
         self.spent.values_mut().for_each(|seconds| *seconds *= kept);
