@@ -1,6 +1,6 @@
 # Old against new on one machine, and what limits it
 
-[The benchmarks](../docs/benchmarks/one-machine.md) have the final figures. All runs here had 12 workers, three replicas of the log and Ceph on a 32-core VM.
+[The benchmarks](../docs/benchmarks/one-machine.md) have the final figures. The runs here had 12 workers on a 32-core VM and, unless it says otherwise, three replicas of the log and Ceph.
 
 ## A regression that was none
 
@@ -83,9 +83,27 @@ So the final table has only two useful runs of each.
 ## The first version
 
 At 200 calls a second, 5f1856b had a p50 of 36, 1,332† and 28 ms, and its workers took 4.9, 3.2† and 4.9 cores.
-It did not get through the minute's sale in any of three runs. After a set-up of 16.6 million calls its cluster answered almost nothing.
-Three sales of 8 s with 300,000 fans and one freeze did not end in time either, on a quiet host (commit b78cdca4). We do not know whether that version or our script is at fault, so it has no figures under load.
+It did not get through the minute's sale at 250,000 in any of three runs, nor through three sales of 8 s (commit b78cdca4).
+
+We suspected our script, and **the mistake was the rate**. That version's sale [tops out near 1,000 a second](baseline.md), and the earlier comparison gave it 700. It never ran at 250,000.
+So it took turns with c0bb9baf at rates that it can bear, on a quiet host. [The benchmarks](../docs/benchmarks/one-machine.md#against-the-first-version) have the replicated runs.
+These are the same loads without `--replicated`, so with one embedded log, and a folder as the store. Every run with a figure passed its check, and had no refusal.
+
+| load, and calls a second | 5f1856b: p50, ms | p99 | c0bb9baf: p50 | p99 |
+|---|---|---|---|---|
+| `sale`, 700 | 9.1, 9.2, 11 | 21, 23, 21 | 5.3, 6.1, 6.6 | 8.3, 9.2, 11 |
+| `all-buy`, 1,000 promoters, 90,000 | 12, 14, 15 | 31, 34, 106 | 7.0, 8.0, 8.8 | 11, 12, 16 |
+| `sale`, 2,000 | 60, 111, 403 | 166, 209, 668 | 5.7, 6.4, 7.6 | 8.8, 9.7, 15 |
+| `sale`, 100,000, for 4 s | did not end | | 7.9, 8.7, 10 | 12, 14, 19 |
+| `sale`, 250,000 | not run | | 9.2, 11, 13 | 16, 18, 24 |
+
+Far beyond its capacity the first version collapses. Of the 400,000 calls at 100,000 a second it had committed 3,225, 5,072 and 83 when we stopped it after 23 to 24 s.
+Its gateways counted no commit in the last 10 s, there or in the replicated runs at 250,000. Those runs could not be checked.
+Replicated and at 100,000, c0bb9baf had a p50 of 9.3, 11 and 13 ms, and a p99 of 18, 20 and 25.
+
+**The replicated row at 700 flatters the new code.** There 5f1856b had a p99 of 398 to 584 ms, against [37 to 49](earlier-figures.md#in-alternation) with eight workers over 60 s.
+That rate is near its limit, and these 10 s were a new Kafka's first. We did not separate the causes.
 
 ## The scripts
 
-Commit fc12cc79 has the scripts of all these runs, in `box/`. The switches for deletion are in e119013d.
+Commit fc12cc79 has the scripts of these runs, in `box/`, and 0713f61d has those of the first version against c0bb9baf. The switches for deletion are in e119013d.

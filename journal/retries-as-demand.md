@@ -55,9 +55,27 @@ Then three Python workers got 5,000 calls a second, of a function that sleeps fo
 
 The marks at first seemed to do nothing, because we had not rebuilt the load's client. The switches and scripts are in commit 60926486.
 
+## The kept rules on 20 workers
+
+Commit ddd5a903 is from before them, and c0bb9baf has them among other changes. They took turns, measured as [the three suspects](#three-suspects) were, on a host that took at most half a core on average.
+
+| offered | | ddd5a903 | c0bb9baf |
+|--:|---|---|---|
+| 60,000 | thousands a second | **4.6, 7.5, 6.4** | 34.7, 33.0, 40.9 |
+| | calls an epoch | 28, 41, 32 | 1,191, 610, 1,086 |
+| | workers' µs a call | 2,323, 1,576, 1,812 | 469, 467, 402 |
+| 40,000 | thousands a second | **13.1**, 43.2, 42.5 | 40.2, 37.9, 41.8 |
+| 60,000 for 4 s, until all are answered | p50, ms | 4,739, 5,554, 3,850 | 871, 653, 633 |
+| | p99, ms | 9,978, 10,486, 8,577 | 6,205, 6,238, 6,115 |
+
+Only the last load's answers were checked, and all were right. A rate above the offered one is the cold start's backlog being worked off.
+
+**The collapse is gone, but two runs of three miss the 90%.** Goodput at 60,000 is 86, 87 and 98% of that at 40,000. The load's client then takes four of the same cores instead of two, which may be why.
+At 40,000 the old code collapsed once, and was ahead of the new in the other two runs. The scripts are in commit 871fa506.
+
 ## What it leaves
 
-- **The kept rules have not run on 20 workers.** On three starved ones, offered about eight times what they could do, the shop was still held back in 9, 36 and 50% of its epochs, against 32, 56 and 76% before.
+- On three starved workers, offered about eight times what they could do, the shop was still held back in 9, 36 and 50% of its epochs, against 32, 56 and 76% before.
   That is a true flood, and at such low rates one other call is still enough.
 - **From about five times the capacity, goodput falls below 90% on purpose** if there are other calls. It falls to half in the test bed, and much further for dear calls on many workers.
 - The TypeScript client mixes retries with new calls, and marks none. Neither do single calls over plain HTTP. Retries that pass the gateway and are shed by a worker still count.
