@@ -526,7 +526,7 @@ All ran on ddd5a903, and seeds 3 to 5 had the first of these two fixes.
 
 ### Simulator seeds
 
-A seed took 0.5 s of CPU time on that machine, so **the planned 100,000 did not fit.** 26,725 ran, over all kinds of run: 13,175 from 4,000,000 on ddd5a903, 6,275 from 4,100,000 with both fixes, and 7,275 from 4,200,000 on d97b8288.
+A seed took 0.5 s of CPU time on that machine, so **the planned 100,000 did not fit.** 39,923 ran, over all kinds of run: 13,175 from 4,000,000 on ddd5a903, 6,275 from 4,100,000 with both fixes, and 20,473 from 4,200,000 and 4,400,000 on d97b8288.
 None gave a wrong answer. **Four missed a time limit.** Each of these three kept every other promise when it was given more time. We changed no limit, so a long run still has such failures.
 
 | seed at ddd5a903 | missed | cause |
@@ -537,6 +537,7 @@ None gave a wrong answer. **Four missed a time limit.** Each of these three kept
 
 The last trace showed the second bug above, which we first took for the whole cause. With the fix that purge took 16 s, but the loads went on, so the seed is no test of it.
 The fourth, 17180149479 `--deletions`, has the same cause, and fails on both ddd5a903 and d97b8288. We left that wait in place, since a purge that overrode it would delete what standbys are loading.
+In a fifth, 4208348 `--flaky` on d97b8288, **a log that was flaky for everyone caused an eviction.** We did not trace it.
 
 **Seed 188 of `--indexes` hid no bug,** and [its lighter workload](indexes.md#checks) stays. With the old one, epochs of one record and a bound of 5 ms on unsaved work let the cluster read about five records a second.
 The clients repeat without backing off, and had left 370 in the log. The seed passed with more time, and also with clients that back off. The new workload has the same calls and checks, and two thirds of the seeds still send a record for each.
@@ -553,3 +554,19 @@ Both runs took ten minutes, with the workloads `mixed`, `sale` and `hold`, on a 
 
 The second is lighter, and does not stand in for the first. There, commits had stopped while all of Ceph's OSDs restarted. Epochs then had thousands of calls and late timers, and took 5 to 9 s each. A read with `follow=false` waits only 5 s for events.
 The last round lasted 30 s, so it may also have missed the promise that commits resume. A lack of CPU time is the likely cause, since encoding a checkpoint of 2 MB took 0.6 s, but **we have not shown that it was the only one.**
+
+### After the last changes to recovery and relief
+
+These ran beside two full test runs, at load averages of 40 to 330. Between 78da5438 and c0bb9baf, the product gained only one retry of a query to Kafka.
+
+| check | build | result |
+|---|---|---|
+| every scenario, seed 7401 | 78da5438 | No wrong answer in 10.0M requests and 1,196 faults. **`store-outage` paused for 43 and 44 s**, where 30 are allowed. The next longest wait was 28.8 s. |
+| `store-outage`, seed 7401, with a larger share of the CPU | c0bb9baf | It held, with a longest wait of 18.1 s. |
+| every scenario, seed 7402, likewise | c0bb9baf | Every promise held, in 9.8M requests and 1,169 faults. The longest wait was 19.7 s. |
+| `chaos --seed 4401 --replicated` as above, likewise | 78da5438 | Every promise held, in 39 rounds and 5.3M requests. The longest wait was 4.9 s. |
+
+In the pause of 44 s, Ceph's own log shows that its S3 gateway needed 33 s to start. We raised the checker's scheduling weight after that scenario, and changed nothing else.
+
+**What we would do differently.** One machine ran builds, test suites and fault checks at once, and most failures then cost time only to show that they came from the load.
+The load did find real races in tests, which are in [the entry on test time](test-time.md). And the whole sale came too late for fixes of what it found in the store.

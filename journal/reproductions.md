@@ -1,7 +1,7 @@
 # Running the bugs' reproductions again
 
 The reviews of 3d6868b and cd38d0cb came with 151 scripts, which show [their bugs](bugs/README.md) on real processes. They are not in this repository.
-All were run on a release build of baa9234f, so they say nothing of later commits. The machine had 32 cores, and mostly a load average of 150 to 500.
+All were run on a release build of baa9234f. The machine had 32 cores, and mostly a load average of 150 to 500.
 
 137 held at the first attempt, and each of the other 14 held in a later run. None showed lost data or a wrong answer, and the product was not changed.
 Six of the 14 needed a port. The other eight are put down to the load, and for seven that is an inference.
@@ -40,3 +40,7 @@ The logs of a cluster that started beside them show a broker whose heartbeats to
 | `lost-tail-cuts-all-replicas`, `mending-spreads-a-flipped-bit`, `one-broker-serves-a-damaged-record`, `one-brokers-clock-deletes-events`, `one-damaged-file-keeps-the-cluster-down` | The cluster was not ready in 200 s, before any fault. |
 
 The scripts for an unreachable broker and a full Ceph held in one run each. That does not close [H30](bugs/H30.md) or [H34](bugs/H34.md).
+
+## Again on c0bb9baf
+
+133 scripts ran again, with their ports, and all held at the first attempt. We left out the 16 that run Kafka and Ceph together, and two that each build a Rust application.
