@@ -86,7 +86,7 @@ pub(crate) fn roots(file: &Path) -> anyhow::Result<RootCertStore> {
     Ok(roots)
 }
 
-fn certificates(file: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn certificates(file: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&read(file)?).collect();
     let all = all.unwrap_or_default();
     ensure!(!all.is_empty(), "{} holds no PEM certificates", file.display());

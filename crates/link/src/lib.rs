@@ -18,6 +18,7 @@
 
 mod args;
 mod credentials;
+mod expiry;
 mod greeting;
 mod handshakes;
 mod issue;

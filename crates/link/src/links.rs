@@ -42,7 +42,8 @@ impl Links {
         let files = [credentials.identity_files("node"), vec![credentials.authority()]].concat();
         let (dialling, accepting) = (loader(credentials), loader(credentials));
         let connector = Reloaded::watch(files.clone(), move || Ok(dialling()?.0))?;
-        let acceptor = Reloaded::watch(files, move || Ok(accepting()?.1))?;
+        let acceptor = Reloaded::watch(files, move || Ok(accepting()?.1))?
+            .warning_of_expiry(vec![credentials.file("node.pem"), credentials.authority()])?;
         let tls = MutualTls { connector, acceptor: Acceptor(Some(acceptor)) };
         Ok(Self { tls: Some(Arc::new(tls)), ..Self::default() })
     }
@@ -152,6 +153,7 @@ impl Acceptor {
     /// An acceptor for HTTP/2 and HTTP/1.1 with the gateway's certificate. Clients need no
     /// certificate.
     pub fn https(credentials: &Credentials) -> anyhow::Result<Self> {
+        let certificate = credentials.file("gateway.pem");
         let (files, credentials) = (credentials.identity_files("gateway"), credentials.clone());
         let load = move || {
             let (chain, key) = credentials.identity("gateway")?;
@@ -163,7 +165,7 @@ impl Acceptor {
             server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
             Ok(Arc::new(server).into())
         };
-        Ok(Self(Some(Reloaded::watch(files, load)?)))
+        Ok(Self(Some(Reloaded::watch(files, load)?.warning_of_expiry(vec![certificate])?)))
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {

@@ -65,6 +65,13 @@ impl<T: Send + Sync + 'static> Reloaded<T> {
         Ok(Self(value))
     }
 
+    /// Warns before a certificate in these files expires, for as long as any clone exists.
+    pub(crate) fn warning_of_expiry(self, files: Vec<PathBuf>) -> anyhow::Result<Self> {
+        let watched = Arc::downgrade(&self.0);
+        crate::expiry::watch(files, move || watched.strong_count() > 0)?;
+        Ok(self)
+    }
+
     /// The newest value. Do not hold it for long.
     pub fn get(&self) -> Guard<Arc<T>> {
         self.0.load()

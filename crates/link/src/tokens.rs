@@ -37,6 +37,15 @@ impl Tokens {
 }
 
 impl TokenArgs {
+    /// Takes these files in place of those that were not given.
+    #[must_use]
+    pub fn or_files(self, call: Option<PathBuf>, admin: Option<PathBuf>) -> Self {
+        Self {
+            token_file: self.token_file.or(call),
+            admin_token_file: self.admin_token_file.or(admin),
+        }
+    }
+
     pub fn read(&self, credentials: Option<&Credentials>) -> anyhow::Result<Tokens> {
         let token = |given: &Option<PathBuf>, name, variable| {
             let file = given.clone().or(credentials.map(|folder| folder.file(name)));

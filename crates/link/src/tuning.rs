@@ -17,6 +17,10 @@ pub(crate) struct Tuning {
     pub(crate) bind_retry_pause: Duration,
     /// How often certificates and tokens are checked for changes. A revocation must hold within a second.
     pub(crate) reload_interval: Duration,
+    /// Nodes warn for this long before a certificate expires, or for a quarter of its life if that is less.
+    pub(crate) expiry_notice: Duration,
+    /// How often they repeat that warning.
+    pub(crate) expiry_reminder: Duration,
     /// Without this buffer, rustls would read from the kernel 4 KiB at a time.
     pub(crate) ciphertext_buffer_bytes: usize,
     /// Each direction of a shared link. A larger message waits for its reader, and this much of a
@@ -34,6 +38,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     bind_timeout: Duration::from_secs(15),
     bind_retry_pause: Duration::from_millis(10),
     reload_interval: Duration::from_millis(250),
+    expiry_notice: Duration::from_secs(30 * 86_400),
+    expiry_reminder: Duration::from_secs(3600),
     ciphertext_buffer_bytes: 64 << 10,
     ring_bytes: 1 << 20,
     min_retransmission_timeout: Duration::from_millis(20),

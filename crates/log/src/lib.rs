@@ -173,7 +173,7 @@ pub trait Log: Send + Sync {
     /// past that record, waits for [`Roll::deleted_after`], and calls [`Log::confirm_deletion`].
     async fn roll(&self, stream: Stream) -> Result<Roll, LogError>;
 
-    /// Waits for any running replica that is late with its deletions, if this log can tell.
+    /// Waits for any replica that is late with its deletions, or away. An error names it.
     async fn confirm_deletion(&self) -> Result<(), LogError> {
         Ok(())
     }

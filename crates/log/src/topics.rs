@@ -77,6 +77,18 @@ pub trait Topics: Send + Sync {
     /// before it in its group, so a caller that sends them all again keeps the order of first copies.
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError>;
 
+    /// The same for a worker that has acted on the control log up to `read`. If that log has been trimmed
+    /// beyond there, the worker may have missed its eviction and a purge of these events. So a log that
+    /// can tell refuses them. Kafka cannot.
+    async fn publish_fenced(
+        &self,
+        topic: &str,
+        messages: &[Message],
+        _read: Offset,
+    ) -> Result<Vec<Offset>, LogError> {
+        self.publish(topic, messages).await
+    }
+
     /// The offsets that each partition holds, or nothing if the topic does not exist. A Kafka broker
     /// that has been replaced, and does not know it yet, may answer with those of an earlier time.
     async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError>;
@@ -111,6 +123,12 @@ pub trait Topics: Send + Sync {
         bounds: &[Range<Offset>],
     ) -> Result<Vec<Start>, LogError> {
         Ok(bounds.iter().map(|kept| (kept.start, None)).collect())
+    }
+
+    /// Gives up the events that the log has lost between others, and returns how many there were. Until
+    /// then, reading one is an error. Afterwards it is an empty record, which is no event.
+    async fn accept_gaps(&self, _topic: &str) -> Result<u64, LogError> {
+        Ok(0)
     }
 
     /// Tells the cluster's time since 1970, which Kafka's own consumers see on later messages.

@@ -19,7 +19,7 @@ use super::appender::Appender;
 use super::filler::Filler;
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
-use super::topics::{TopicClient, TopicRequest};
+use super::topics::{Replicas, TopicClient, TopicRequest};
 use super::wire::{self, Action, Remote, Request};
 use super::{frame, leader_watch, packing};
 use crate::address::AttemptError;
@@ -122,19 +122,25 @@ impl Log for Client {
 
     async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
         let request = Request::Use(self.identity, stream, Action::Roll);
-        let () = ask_within(TUNING.replica.erasure_timeout, &self.server, &request).await?;
+        let () =
+            ask_within(TUNING.replica.erasure_timeout + TUNING.timeout, &self.server, &request)
+                .await?;
         Ok(Roll { deleted_after: TUNING.deletion_margin, ..Roll::default() })
     }
 
     async fn confirm_deletion(&self) -> Result<(), LogError> {
-        erase(&self.server, self.identity).await
+        erase(&self.server, self.identity, Replicas::All).await
     }
 }
 
-/// Returns once no running server has the bytes of a trimmed record.
-pub(super) async fn erase(server: &Remote, identity: Identity) -> Result<(), LogError> {
-    let request = Request::Topics(identity, TopicRequest::Erase);
-    ask_within(TUNING.replica.erasure_timeout, server, &request).await
+/// Returns once none of these servers has the bytes of a trimmed record.
+pub(super) async fn erase(
+    server: &Remote,
+    identity: Identity,
+    on: Replicas,
+) -> Result<(), LogError> {
+    let request = Request::Topics(identity, TopicRequest::Erase(on));
+    ask_within(TUNING.replica.erasure_timeout + TUNING.timeout, server, &request).await
 }
 
 pub(super) async fn ask<T: DeserializeOwned>(

@@ -7,7 +7,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 
-use super::folder::sync_parent;
+use super::folder::{damage, sync_parent};
 use super::log_path::LogPath;
 use super::{frame, segment};
 use crate::Offset;
@@ -26,24 +26,24 @@ impl EndNote {
         }
     }
 
-    /// Fails if the topic in `folder` once reached beyond `end`.
-    pub(super) fn check(path: &LogPath, folder: &LogPath, end: Offset) -> io::Result<()> {
+    /// How far the topic is known to have reached.
+    pub(super) fn read(path: &LogPath) -> io::Result<Offset> {
         let mut contents = match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
             contents => contents?,
         };
         path.toggle_binding(&mut contents);
         // A power cut may have left the file empty.
-        let noted = frame::decode(&mut contents.into()).map_or(0, |frame| frame.offset);
+        Ok(frame::decode(&mut contents.into()).map_or(0, |frame| frame.offset))
+    }
+
+    /// Fails if the topic in `folder` once reached beyond `end`.
+    pub(super) fn check(path: &LogPath, folder: &LogPath, end: Offset) -> io::Result<()> {
+        let noted = Self::read(path)?;
         if noted <= end {
             return Ok(());
         }
-        let (folder, path, lost) = (folder.display(), path.display(), noted - end);
-        let message = format!(
-            "{folder} is an old copy that lacks {lost} acknowledged events; put the newer one back, \
-             or delete {path} to go on without them"
-        );
-        Err(io::Error::new(ErrorKind::InvalidData, message))
+        Err(damage(folder, format!("it lacks {} acknowledged events", noted - end)))
     }
 
     pub(super) fn open(path: LogPath, end: Offset) -> io::Result<Self> {

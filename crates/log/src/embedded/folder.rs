@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 
 use bytes::Bytes;
+use nix::errno::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -201,6 +202,12 @@ pub(super) fn overwrite(path: &LogPath, value: &impl Serialize) -> io::Result<()
     file.sync_data()
 }
 
+/// Writes in place, without a sync. After a power cut the file may be older, or fail its checksum.
+pub(super) fn jot(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(&encode(path, value)?)
+}
+
 fn encode(path: &LogPath, value: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut contents = Vec::new();
     frame::encode(0, &postcard::to_stdvec(value).map_err(io::Error::other)?, &mut contents);
@@ -215,7 +222,7 @@ pub(super) fn adopt_draft(path: &LogPath) -> io::Result<()> {
 }
 
 pub(super) fn load<T: DeserializeOwned>(path: &LogPath) -> io::Result<T> {
-    let mut contents = fs::read(path).map_err(|error| damage(path, error))?;
+    let mut contents = fs::read(path).map_err(|error| read_failure(path, error))?;
     path.toggle_binding(&mut contents);
     frame::decode(&mut Bytes::from(contents))
         .and_then(|record| postcard::from_bytes(&record.bytes).ok())
@@ -241,8 +248,42 @@ pub(super) fn to_log_error(error: io::Error) -> LogError {
     }
 }
 
+/// A failed read is damage only if it says something about the file, and not about this process.
+pub(super) fn read_failure(path: &Path, error: io::Error) -> io::Error {
+    use Errno::{EBADMSG, EIO, EISDIR, ENOENT, ENOTDIR, EUCLEAN};
+    match error.raw_os_error().map(Errno::from_raw) {
+        Some(ENOENT | EISDIR | ENOTDIR | EIO | EBADMSG | EUCLEAN) => damage(path, error),
+        None if error.kind() == ErrorKind::UnexpectedEof => damage(path, error),
+        _ if may_pass(&error) => error,
+        _ => io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())),
+    }
+}
+
+/// Whether the disk is full or failing, or the process lacks memory or file descriptors.
+pub(super) fn may_pass(error: &io::Error) -> bool {
+    use Errno::{EAGAIN, EDQUOT, EIO, EMFILE, ENFILE, ENOMEM, ENOSPC};
+    let errno = error.raw_os_error().map(Errno::from_raw);
+    matches!(errno, Some(ENOSPC | EDQUOT | EIO | EMFILE | ENFILE | ENOMEM | EAGAIN))
+}
+
 pub(super) fn damage(path: &Path, what: impl std::fmt::Display) -> io::Error {
     let path = path.display();
     let message = format!("{path} is damaged: {what}. Restore it from a copy; it was not changed");
     io::Error::new(ErrorKind::InvalidData, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_opened_for_now_is_not_damaged() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = LogPath::root(dir.path()).child("vote");
+        let is_damage = || load::<u8>(&file).unwrap_err().kind() == ErrorKind::InvalidData;
+        assert!(is_damage());
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+        assert!(!is_damage());
+        assert!(may_pass(&read_failure(&file, Errno::EMFILE.into())));
+    }
 }

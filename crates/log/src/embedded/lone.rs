@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::service::{Appended, Channel, Form, Service};
 use super::stale_copy::Starts;
 use super::store::Store;
+use super::topics::Replicas;
 use super::wire::Bounds;
 use crate::{Digest, LogError, Offset, Stream};
 
@@ -52,10 +53,15 @@ impl Service for Lone {
         form: Form,
     ) -> BoxStream<'static, Result<Bytes, LogError>> {
         let open = async move {
-            let start = (self.store.existing(&channel).await?, from);
-            Ok(stream::try_unfold(start, move |(writer, from)| async move {
-                let (frames, next) = writer.read(from, form).await?;
-                Ok(Some((frames, (writer, next))))
+            let start = (self.store.existing(&channel).await?, self, channel, from);
+            Ok(stream::try_unfold(start, move |(writer, lone, channel, from)| async move {
+                let (frames, next) = match (writer.read(from, form).await, &channel) {
+                    (Err(lost @ LogError::Corrupt(_)), Channel::Topic(topic)) => {
+                        lone.store.topics.stand_ins(topic, from).await?.ok_or(lost)?
+                    }
+                    (read, _) => read?,
+                };
+                Ok(Some((frames, (writer, lone, channel, next))))
             }))
         };
         stream::once(open).try_flatten().boxed()
@@ -63,6 +69,10 @@ impl Service for Lone {
 
     async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError> {
         self.store.bounds(channel).await
+    }
+
+    fn control_start(&self) -> Result<Offset, LogError> {
+        Ok(self.store.streams[&Stream::Control].bounds().start)
     }
 
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {
@@ -77,7 +87,11 @@ impl Service for Lone {
         self.store.writer(&Channel::Stream(stream)).await?.roll().await
     }
 
-    async fn erase_trimmed(&self) -> Result<(), LogError> {
+    /// A trim may have failed to delete its files.
+    async fn erase_trimmed(&self, _: Replicas) -> Result<(), LogError> {
+        for writer in self.store.streams.values() {
+            writer.trim(writer.bounds().start).await?;
+        }
         Ok(())
     }
 
@@ -87,6 +101,10 @@ impl Service for Lone {
 
     async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
         self.store.topics.incarnation(topic).await
+    }
+
+    async fn accept_gaps(&self, topic: &str) -> Result<u64, LogError> {
+        self.store.topics.accept_gaps(topic).await
     }
 
     async fn last_dropped(&self, topic: &str, offset: Offset) -> Result<Option<Digest>, LogError> {

@@ -28,7 +28,7 @@ pub(super) enum Backend {
 pub(super) struct Requests {
     pub(super) links: Links,
     pub(super) backend: Backend,
-    pub(super) alarm: StaleCopyAlarm,
+    pub(super) alarm: Arc<StaleCopyAlarm>,
     /// The operator's setting, which the cluster asks for and applies.
     pub(super) event_retention: Duration,
     /// Held from the check of a [filler](super::filler)'s offset until its batch is stored.
@@ -79,6 +79,9 @@ impl Requests {
             (Request::TakeOver, Backend::Replica(replica)) => {
                 replica.take_over();
                 connection.1.answer(Ok(())).await
+            }
+            (Request::Survey, Backend::Replica(replica)) => {
+                connection.1.answer(Ok(replica.survey())).await
             }
             (Request::Peer(hello), Backend::Replica(replica)) => {
                 replica.serve_peer(hello, connection).await
@@ -165,7 +168,11 @@ impl Requests {
             TopicRequest::Publish(topic) => {
                 let topic = Channel::topic(topic)?;
                 loop {
+                    let read: Offset = incoming.receive().await?;
                     let records: Vec<_> = incoming.receive().await?;
+                    if read < service.control_start()? {
+                        return Err(LogError::unavailable("this worker may have been evicted"));
+                    }
                     let count = records.len() as u64;
                     let start = service.append(&topic, records).await?.await?;
                     outgoing.answer(Ok(start + count)).await?;
@@ -189,7 +196,11 @@ impl Requests {
                 Channel::topic(topic.clone())?;
                 outgoing.answer(service.last_dropped(&topic, offset).await).await
             }
-            TopicRequest::Erase => outgoing.answer(service.erase_trimmed().await).await,
+            TopicRequest::AcceptGaps(topic) => {
+                Channel::topic(topic.clone())?;
+                outgoing.answer(service.accept_gaps(&topic).await).await
+            }
+            TopicRequest::Erase(on) => outgoing.answer(service.erase_trimmed(on).await).await,
         }
     }
 }

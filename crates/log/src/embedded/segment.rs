@@ -18,17 +18,28 @@ use bytes::Bytes;
 use super::folder::{damage, sync_parent};
 use super::frame;
 use super::log_path::LogPath;
-use crate::Offset;
 use crate::attachment::bare_copy;
 use crate::tuning::TUNING;
+use crate::{LogError, Offset};
 
-pub(super) const UNFINISHED_COPY: &str = "copy";
+const UNFINISHED_COPY: &str = "copy";
+
+/// What a recovery does about acknowledged records of which the file has nothing, or only zeros.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Gaps {
+    Refused,
+    /// They keep their offsets, and reading one is an error. The other records are served.
+    /// The records before this offset count as acknowledged, even if a header has gone back.
+    Kept(Offset),
+}
 
 pub(super) struct Segment {
     pub(super) file: Arc<File>,
     pub(super) base: Offset,
     /// Where in the file each record starts, and where the last one ends.
     positions: Vec<u64>,
+    /// The offsets of lost records, in order.
+    pub(super) gaps: Vec<Range<Offset>>,
     /// The records that have an attachment, without it.
     pub(super) bare: BTreeMap<Offset, Bytes>,
 }
@@ -66,35 +77,59 @@ impl Segment {
             file: Arc::new(file),
             base,
             positions: vec![frame::HEADER_BYTES as u64],
+            gaps: Vec::new(),
             bare: BTreeMap::new(),
         })
     }
 
     /// Checks every record, truncates a torn tail, and confirms the rest.
-    pub(super) fn recover(folder: &LogPath, base: Offset) -> io::Result<Segment> {
+    pub(super) fn recover(folder: &LogPath, base: Offset, gaps: Gaps) -> io::Result<Segment> {
         let path = Segment::path(folder, base);
         let file = Arc::new(File::options().read(true).write(true).open(&path)?);
         let mut contents = fs::read(&path)?;
         path.toggle_binding(&mut contents);
         let contents = Bytes::from(contents);
-        let mut rest = contents.clone();
-        let header = frame::decode(&mut rest).filter(|it| it.bytes.is_empty() && it.offset >= base);
+        let header = frame::decode(&mut contents.clone())
+            .filter(|it| it.bytes.is_empty() && it.offset >= base);
         let header = header
             .ok_or_else(|| damage(&path, "its header is bad, or is that of another file or log"))?;
         let mut segment = Segment {
             file,
             base,
             positions: vec![frame::HEADER_BYTES as u64],
+            gaps: Vec::new(),
             bare: BTreeMap::new(),
         };
-        while let Some(record) = frame::decode(&mut rest).filter(|r| r.offset == segment.end()) {
-            segment.push(&record.bytes);
+        let acknowledged = match gaps {
+            Gaps::Refused => header.offset,
+            Gaps::Kept(end) => header.offset.max(end),
+        };
+        loop {
+            let rest = contents.slice(segment.size() as usize..);
+            if let Some(record) =
+                frame::decode(&mut rest.clone()).filter(|r| r.offset == segment.end())
+            {
+                segment.push(&record.bytes);
+            } else if gaps != Gaps::Refused
+                && let Some((bytes, end)) = find_gap(&rest, segment.end()..acknowledged)
+            {
+                segment.push_gap(bytes, end);
+            } else {
+                break;
+            }
         }
-        if segment.end() < header.offset {
+        if segment.end() < acknowledged {
             let what = format!("acknowledged record {} is bad or missing", segment.end());
             return Err(damage(&path, what));
         }
-        if segment.file.metadata()?.len() > segment.size() {
+        // Only bytes that were checked above may be cut.
+        if segment.file.metadata()?.len() != contents.len() as u64 {
+            return Err(io::Error::other(format!("{} changed while it was read", path.display())));
+        }
+        if let gaps @ [_, ..] = &segment.gaps[..] {
+            tracing::error!(path = %path.display(), ?gaps, "acknowledged events are lost; serving the others");
+        }
+        if contents.len() as u64 > segment.size() {
             tracing::warn!(path = %path.display(), at = segment.end(), "truncating a torn write");
             segment.file.set_len(segment.size())?;
         }
@@ -105,7 +140,25 @@ impl Segment {
         segment.file.write_all_at(tail, unconfirmed)?;
         segment.file.sync_data()?;
         confirm(&segment.file, &path, segment.end())?;
+        if acknowledged > header.offset {
+            // After a power cut, a record behind an unconfirmed gap would pass for a torn write.
+            segment.file.sync_data()?;
+        }
         Ok(segment)
+    }
+
+    /// Reads the records, up to a bad one, and changes nothing. Returns the offset after them,
+    /// and their bytes.
+    pub(super) fn verify(folder: &LogPath, base: Offset) -> io::Result<(Offset, usize)> {
+        let path = Segment::path(folder, base);
+        let mut contents = fs::read(&path)?;
+        path.toggle_binding(&mut contents);
+        let (length, mut rest) = (contents.len(), Bytes::from(contents));
+        let has_header = frame::decode(&mut rest).is_some();
+        let is_next =
+            |&offset: &Offset| frame::decode(&mut rest).is_some_and(|it| it.offset == offset);
+        let count = if has_header { (base..).take_while(is_next).count() } else { 0 };
+        Ok((base + count as u64, length - rest.len()))
     }
 
     /// Makes a segment of its records from `first` on, if it has any. A restart prefers that one.
@@ -118,12 +171,14 @@ impl Segment {
         self.file.read_exact_at(&mut frames, start)?;
         let (unfinished, path) = (folder.join(UNFINISHED_COPY), Segment::path(folder, first));
         let file = File::create(&unfinished)?;
-        file.write_all_at(&frames, frame::HEADER_BYTES as u64)?;
-        confirm(&file, &path, self.end())?;
-        file.sync_all()?;
-        fs::rename(unfinished, &path)?;
+        file.write_all_at(&frames, frame::HEADER_BYTES as u64)
+            .and_then(|()| confirm(&file, &path, self.end()))
+            .and_then(|()| file.sync_all())
+            .and_then(|()| fs::rename(unfinished, &path))
+            .or_else(|error| remove_unfinished_copy(folder).and(Err(error)))?;
         sync_parent(&path)?;
-        Segment::recover(folder, first).map(Some)
+        let gaps = if self.gaps.is_empty() { Gaps::Refused } else { Gaps::Kept(self.end()) };
+        Segment::recover(folder, first, gaps).map(Some)
     }
 
     pub(super) fn end(&self) -> Offset {
@@ -146,13 +201,49 @@ impl Segment {
         self.positions.push(self.size() + (frame::HEADER_BYTES + record.len()) as u64);
     }
 
+    /// Accounts for lost records up to `end`, in whose place the file has `bytes` zeros.
+    fn push_gap(&mut self, bytes: usize, end: Offset) {
+        self.gaps.push(self.end()..end);
+        self.positions.resize((end - self.base) as usize + 1, self.size() + bytes as u64);
+    }
+
     /// The byte range of a batch of records from the start of `wanted`, and the offset after it.
-    pub(super) fn batch(&self, wanted: Range<Offset>) -> (Range<u64>, Offset) {
-        let (from, end) = (wanted.start, wanted.end.min(self.end()));
+    pub(super) fn batch(&self, wanted: Range<Offset>) -> Result<(Range<u64>, Offset), LogError> {
+        let from = wanted.start;
+        let end = match self.gaps.iter().find(|gap| from < gap.end) {
+            Some(gap) if gap.contains(&from) => {
+                let (first, last) = (gap.start, gap.end - 1);
+                return Err(LogError::Corrupt(format!(
+                    "events {first} to {last} of a topic are lost; to read past them, run `accept-loss`"
+                )));
+            }
+            gap => wanted.end.min(gap.map_or(self.end(), |gap| gap.start)),
+        };
         let positions = &self.positions[(from - self.base) as usize..=(end - self.base) as usize];
         let limit = positions[0] + TUNING.read_batch_bytes as u64;
         let count = positions.partition_point(|&start| start < limit).min(positions.len() - 1);
-        (positions[0]..positions[count], from + count as u64)
+        Ok((positions[0]..positions[count], from + count as u64))
+    }
+}
+
+/// Whether `rest` begins with a gap in place of the first of the `acknowledged` records. Returns the gap's
+/// bytes, and the offset after it.
+fn find_gap(rest: &Bytes, acknowledged: Range<Offset>) -> Option<(usize, Offset)> {
+    let is_end = |&(_, end): &(usize, Offset)| acknowledged.start < end && end <= acknowledged.end;
+    let Some(zeros) = rest.iter().position(|&byte| byte != 0) else {
+        return Some((rest.len(), acknowledged.end)).filter(is_end);
+    };
+    // The next frame may itself begin with zeros.
+    (zeros.saturating_sub(frame::HEADER_BYTES)..=zeros)
+        .filter_map(|at| Some((at, frame::decode(&mut rest.slice(at..))?.offset)))
+        .find(is_end)
+}
+
+/// A copy that failed takes space, and may hold records that have been trimmed since.
+pub(super) fn remove_unfinished_copy(folder: &Path) -> io::Result<()> {
+    match fs::remove_file(folder.join(UNFINISHED_COPY)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
     }
 }
 

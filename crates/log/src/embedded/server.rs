@@ -67,7 +67,11 @@ impl Server {
                 None => Backend::Lone(Arc::new(Lone::new(Store::open(&settings, Kind::Lone)?))),
                 Some(it) => Backend::Replica(Arc::new(Replica::open(&settings, it, is_damaged)?)),
             };
-            Ok((backend, StaleCopyAlarm::open(&settings.dir)?))
+            let alarm = match &backend {
+                Backend::Lone(_) => StaleCopyAlarm::open(&settings.dir)?.into(),
+                Backend::Replica(replica) => replica.alarm.clone(),
+            };
+            Ok((backend, alarm))
         };
         let (backend, alarm) = spawn_blocking(open)
             .await?

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::stale_copy::Starts;
+use super::topics::Replicas;
 use super::wire::Bounds;
 use crate::{Digest, LogError, Offset, Stream};
 
@@ -56,17 +57,25 @@ pub(super) trait Service: Send + Sync {
 
     async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError>;
 
+    /// How far the control log has been trimmed, as far as this run knows.
+    fn control_start(&self) -> Result<Offset, LogError>;
+
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError>;
 
     /// See [`Log::roll`](crate::Log::roll).
     async fn roll(&self, stream: Stream) -> Result<(), LogError>;
 
-    /// Returns once the bytes of trimmed records are on no running server's disk.
-    async fn erase_trimmed(&self) -> Result<(), LogError>;
+    /// Returns once the bytes of trimmed records are off the disks. An error names those that may have them.
+    async fn erase_trimmed(&self, on: Replicas) -> Result<(), LogError>;
 
     async fn topics(&self) -> Result<Vec<String>, LogError>;
 
     async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError>;
+
+    /// See [`Topics::accept_gaps`](crate::Topics::accept_gaps). Only a lone log has any.
+    async fn accept_gaps(&self, _topic: &str) -> Result<u64, LogError> {
+        Ok(0)
+    }
 
     /// The digest that an earlier release noted for a dropped record. Those had only lone logs.
     async fn last_dropped(&self, _topic: &str, _: Offset) -> Result<Option<Digest>, LogError> {

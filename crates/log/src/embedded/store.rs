@@ -19,7 +19,7 @@ use crate::{LogError, Offset, Record, Stream};
 pub(super) struct Store {
     pub(super) folder: Arc<Folder>,
     pub(super) topics: TopicFiles,
-    streams: BTreeMap<Stream, Arc<Writer>>,
+    pub(super) streams: BTreeMap<Stream, Arc<Writer>>,
     /// How far each channel has been erased since the start.
     erased: Mutex<BTreeMap<Channel, Offset>>,
 }
@@ -34,7 +34,7 @@ impl Store {
         for (stream, files) in recovered {
             streams.insert(stream, Writer::start(folder.clone(), stream.to_string(), files)?);
         }
-        let topics = TopicFiles::new(folder.clone(), settings.event_retention);
+        let topics = TopicFiles::new(folder.clone(), settings.event_retention, kind);
         Ok(Store { folder, topics, streams, erased: Mutex::default() })
     }
 

@@ -39,6 +39,8 @@ pub(super) enum Request {
     Peer(Hello),
     /// One batch of records follows, which is refused unless the channel ends here. Answered with `()`.
     Fill(Identity, Channel, Offset),
+    /// From a process that may want a seat. Answered by any replica with what it knows.
+    Survey,
 }
 
 #[derive(Serialize, Deserialize)]

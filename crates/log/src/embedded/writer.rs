@@ -1,8 +1,7 @@
 //! The thread that writes one stream. It combines concurrent appends into group commits.
 
-use std::io;
 use std::sync::Arc;
-use std::thread;
+use std::{fs, io, thread};
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -31,6 +30,7 @@ enum Job {
 
 /// The handle of a stream's thread, which ends when this is dropped.
 pub(super) struct Writer {
+    folder: Arc<Folder>,
     jobs: mpsc::Sender<Job>,
     permits: Arc<Semaphore>,
     pub(super) confirmed: watch::Receiver<Confirmed>,
@@ -44,15 +44,15 @@ impl Writer {
         stream: String,
         files: StreamFiles,
     ) -> io::Result<Arc<Writer>> {
-        let confirmed = files.subscribe();
+        let (confirmed, locked) = (files.subscribe(), folder.clone());
         let (jobs, queue) = mpsc::channel(TUNING.embedded.max_group);
         thread::Builder::new().name(format!("log-{stream}")).spawn(move || {
             work(&stream, files, queue);
             // The folder stays locked until the last write has finished.
-            drop(folder);
+            drop(locked);
         })?;
         let permits = Arc::new(Semaphore::new(TUNING.max_pending_bytes));
-        Ok(Arc::new(Writer { jobs, permits, confirmed, erasing: Default::default() }))
+        Ok(Arc::new(Writer { folder, jobs, permits, confirmed, erasing: Default::default() }))
     }
 
     pub(super) fn bounds(&self) -> Bounds {
@@ -122,13 +122,16 @@ impl Writer {
         let (outcome, receiver) = oneshot::channel();
         let _ = self.jobs.send(job(outcome)).await;
         // Deleting a large file is slow, so it is kept off the thread that appends.
-        for path in receiver.await.map_err(LogError::unavailable)?? {
-            match tokio::fs::remove_file(path).await {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                removed => removed.map_err(LogError::unavailable)?,
-            }
-        }
-        Ok(())
+        let paths = receiver.await.map_err(LogError::unavailable)??;
+        let folder = self.folder.clone();
+        let delete = move || {
+            let _locked = folder;
+            paths.iter().try_for_each(|path| match fs::remove_file(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                removed => removed,
+            })
+        };
+        spawn_blocking(delete).await.map_err(LogError::unavailable)?.map_err(LogError::unavailable)
     }
 }
 

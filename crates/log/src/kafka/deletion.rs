@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rdkafka::admin::{ConfigResource, ResourceSpecifier};
+use rdkafka::metadata::Metadata;
 
 use super::admin::Client;
 use super::settings;
@@ -47,6 +48,32 @@ pub(super) async fn waits(admin: Arc<Client>, topic: &str) -> Result<Roll, LogEr
     })
 }
 
+/// A broker that is away deletes nothing. So this waits until it is back, and has had the time to.
+pub(super) async fn await_replicas(admin: &Arc<Client>, topic: &str) -> Result<(), LogError> {
+    if absent_replica(admin, topic).await?.is_none() {
+        return Ok(());
+    }
+    let deadline = Instant::now() + TUNING.kafka.late_deletion;
+    while let Some(broker) = absent_replica(admin, topic).await? {
+        if Instant::now() > deadline {
+            return Err(LogError::Refused(format!(
+                "deleted records of {topic} may still be on the disk of broker {broker}"
+            )));
+        }
+        tokio::time::sleep(TUNING.kafka.request_timeout).await;
+    }
+    let Delays { check, delete } = delays(admin, topic).await?;
+    tokio::time::sleep(TUNING.kafka.late_deletion + check + delete).await;
+    Ok(())
+}
+
+/// A broker that has one of the topic's partitions, and is not in sync.
+async fn absent_replica(admin: &Arc<Client>, topic: &str) -> Result<Option<i32>, LogError> {
+    let metadata = metadata(admin, topic).await?;
+    let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+    Ok(partitions.find_map(|it| it.replicas().iter().copied().find(|id| !it.isr().contains(id))))
+}
+
 /// How long the brokers take to find a trimmed segment, and then to delete its files.
 pub(super) struct Delays {
     pub(super) check: Duration,
@@ -55,7 +82,7 @@ pub(super) struct Delays {
 
 pub(super) async fn delays(admin: &Arc<Client>, topic: &str) -> Result<Delays, LogError> {
     let mut check = Duration::ZERO;
-    for broker in brokers(admin, topic).await? {
+    for broker in Vec::from_iter(metadata(admin, topic).await?.brokers().iter().map(|it| it.id())) {
         check = check.max(check_interval(admin, broker).await?);
     }
     let config = describe(admin, ResourceSpecifier::Topic(topic)).await?;
@@ -75,13 +102,10 @@ async fn check_interval(admin: &Client, broker: i32) -> Result<Duration, LogErro
     }
 }
 
-/// The IDs of the brokers that are running.
-async fn brokers(admin: &Arc<Client>, topic: &str) -> Result<Vec<i32>, LogError> {
+/// It lists only the brokers that are running.
+async fn metadata(admin: &Arc<Client>, topic: &str) -> Result<Metadata, LogError> {
     let (admin, topic) = (Arc::clone(admin), topic.to_owned());
-    let fetch = move || {
-        let metadata = admin.inner().fetch_metadata(Some(&topic), TUNING.timeout);
-        metadata.map(|it| it.brokers().iter().map(|broker| broker.id()).collect())
-    };
+    let fetch = move || admin.inner().fetch_metadata(Some(&topic), TUNING.timeout);
     let fetched = tokio::task::spawn_blocking(fetch).await.map_err(LogError::unavailable)?;
     fetched.map_err(LogError::unavailable)
 }

@@ -4,7 +4,7 @@
 //! the two it is from. So the topic's ID is asked for before and after each read, and the messages count only
 //! if it has stayed the same.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,21 +14,24 @@ use rdkafka::admin::ResourceSpecifier;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::{Message, Offset, TopicPartitionList};
-use serde::{Deserialize, Serialize};
 
 use super::admin::Admin;
 use super::background_drop::BackgroundDrop;
 use super::brokers::Brokers;
+use super::cursor::{Fetched, KafkaCursor};
 use super::events::requests;
 use super::settings::{self, LoggingContext};
 use crate::KafkaAddress;
 
 /// How long a read waits for its first message, and the pause after a failure.
 const WAIT: Duration = Duration::from_millis(500);
-/// How long the partitions' leaders may take to say where they begin.
+/// How long the partitions' leaders may take to say where they begin, and may lack the cursor's offset.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The least time between two warnings.
 const QUIET: Duration = Duration::from_secs(10);
+
+const GONE_BACK: &str = "has lost messages that were read, and new ones may have their offsets. \
+                         docs/operations/import.md says how to go on";
 
 /// A message of someone else's topic.
 pub struct KafkaMessage {
@@ -38,24 +41,6 @@ pub struct KafkaMessage {
     pub offset: i64,
     pub key: Option<Vec<u8>>,
     pub value: Option<Vec<u8>>,
-}
-
-/// A place in a topic. The default is before its oldest kept messages.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct KafkaCursor {
-    topic_id: u64,
-    /// The next offset of each partition. One that was added later is at 0.
-    offsets: BTreeMap<i32, i64>,
-}
-
-impl KafkaCursor {
-    fn advance(&mut self, places: &TopicPartitionList) {
-        for place in places.elements() {
-            if let Offset::Offset(offset) = place.offset() {
-                self.offsets.insert(place.partition(), offset);
-            }
-        }
-    }
 }
 
 /// A topic's ID, and its number of partitions.
@@ -70,6 +55,10 @@ pub struct KafkaFollower {
     allows_compaction: bool,
     /// It is dropped together with any messages that do not count.
     consumer: Option<(Identity, BackgroundDrop<BaseConsumer<LoggingContext>>)>,
+    /// The partitions from which that consumer has fetched a message.
+    begun: HashSet<i32>,
+    /// When Kafka first and last said that an offset does not exist, in a row.
+    out_of_range: Option<(Instant, Instant)>,
     warned: Option<Instant>,
 }
 
@@ -91,6 +80,8 @@ impl KafkaFollower {
             cursor,
             allows_compaction,
             consumer: None,
+            begun: HashSet::new(),
+            out_of_range: None,
             warned: None,
         })
     }
@@ -107,14 +98,8 @@ impl KafkaFollower {
             Some(open) => open,
             None => match self.identify() {
                 Ok(identity) => {
-                    match (!self.allows_compaction).then(|| self.is_compacted()) {
-                        Some(Ok(true)) => bail!(
-                            "{} is compacted, so Kafka may drop messages unread. If each message \
-                             replaces its key's earlier ones, give --allow-compacted",
-                            self.topic
-                        ),
-                        Some(Err(error)) => return Ok(self.wait(&error)),
-                        _ => {}
+                    if !self.rules_out_compaction()? {
+                        return Ok(Vec::new());
                     }
                     let consumer = self.connect(identity)?;
                     if let Err(error) = self.assign(&consumer, identity) {
@@ -126,11 +111,21 @@ impl KafkaFollower {
             },
         };
         let (mut messages, mut size, mut failure) = (Vec::new(), 0, None);
+        let (mut cursor, mut gone_back) = (self.cursor.clone(), None);
         while messages.len() < count && size < bytes && failure.is_none() {
             match consumer.poll(if messages.is_empty() { WAIT } else { Duration::from_millis(1) }) {
                 None => break,
                 Some(Err(error)) => failure = Some(error),
                 Some(Ok(message)) => {
+                    match cursor.pass(&message, self.begun.insert(message.partition())) {
+                        Fetched::Known => continue,
+                        Fetched::New => {}
+                        Fetched::PastTheLast if self.allows_compaction => {}
+                        Fetched::PastTheLast | Fetched::Replacement => {
+                            gone_back = Some(message.partition());
+                            break;
+                        }
+                    }
                     size += message.key_len() + message.payload_len();
                     messages.push(KafkaMessage {
                         topic_id: identity.0,
@@ -148,20 +143,68 @@ impl KafkaFollower {
             Err(error) => return Ok(self.wait(&error)),
         }
         // This is also behind transactions' markers, whose deletion would otherwise look like a gap.
-        self.cursor.advance(&consumer.position()?);
+        cursor.advance(&consumer.position()?);
+        if cursor != self.cursor && !self.rules_out_compaction()? {
+            return Ok(Vec::new());
+        }
+        if let Some(partition) = gone_back {
+            bail!("partition {partition} of {} {GONE_BACK}", self.topic);
+        }
+        self.cursor = cursor;
         match failure.as_ref().map(|error| (error, error.rdkafka_error_code())) {
             // One dead broker of several is no reason to start again.
             None | Some((_, Some(RDKafkaErrorCode::BrokerTransportFailure))) => {
                 self.consumer = Some((identity, consumer));
             }
-            Some((_, Some(RDKafkaErrorCode::AutoOffsetReset))) => bail!(
+            Some((_, Some(RDKafkaErrorCode::AutoOffsetReset))) => {
+                self.check_range(&consumer, identity)?
+            }
+            Some((error, _)) => drop(self.wait(&anyhow!("{error}"))),
+        }
+        Ok(messages)
+    }
+
+    /// Kafka lacks an offset. That is harmless if it has deleted a message that was read, or if a deposed
+    /// leader says so for a moment.
+    fn check_range(
+        &mut self,
+        consumer: &BaseConsumer<LoggingContext>,
+        identity: Identity,
+    ) -> anyhow::Result<()> {
+        let before = self.cursor.clone();
+        match self.oldest(consumer, identity) {
+            Ok(oldest) if self.cursor.forget_before(&oldest) => bail!(
                 "{} no longer has the messages at the cursor, so some may have been deleted unread. \
                  To go on from the oldest that it has, remove the cursor file",
                 self.topic
             ),
-            Some((error, _)) => drop(self.wait(&anyhow!("{error}"))),
+            Ok(_) if self.cursor != before => {}
+            Ok(_) => {
+                let (now, recent) = (Instant::now(), self.out_of_range);
+                let first = recent.filter(|it| now - it.1 < PATIENCE).map_or(now, |it| it.0);
+                ensure!(now - first < PATIENCE, "a partition of {} {GONE_BACK}", self.topic);
+                self.out_of_range = Some((first, now));
+                self.wait(&anyhow!("a partition ends before the cursor"));
+            }
+            Err(error) => drop(self.wait(&error)),
         }
-        Ok(messages)
+        Ok(())
+    }
+
+    /// Returns false if Kafka does not say.
+    fn rules_out_compaction(&mut self) -> anyhow::Result<bool> {
+        match (!self.allows_compaction).then(|| self.is_compacted()) {
+            Some(Ok(true)) => bail!(
+                "{} is compacted, so Kafka may drop messages unread. If each message \
+                 replaces its key's earlier ones, give --allow-compacted",
+                self.topic
+            ),
+            Some(Err(error)) => {
+                self.wait(&error);
+                Ok(false)
+            }
+            _ => Ok(true),
+        }
     }
 
     /// Any broker may be behind, so the leaders, which serve the messages, must agree with it.
@@ -196,8 +239,7 @@ impl KafkaFollower {
         (id, _): Identity,
     ) -> anyhow::Result<BackgroundDrop<BaseConsumer<LoggingContext>>> {
         ensure!(id != 0, "this Kafka gives its topics no IDs; it must be version 2.8 or later");
-        let mut config = settings::consumer(&self.brokers);
-        config.set("isolation.level", "read_committed");
+        let config = settings::follower(&self.brokers);
         Ok(BackgroundDrop::new(config.create_with_context(LoggingContext)?))
     }
 
@@ -207,28 +249,44 @@ impl KafkaFollower {
         consumer: &BaseConsumer<LoggingContext>,
         (topic_id, partitions): Identity,
     ) -> anyhow::Result<()> {
-        let places = |offset: &dyn Fn(i32) -> Offset| {
-            let mut places = TopicPartitionList::new();
-            for partition in 0..partitions as i32 {
-                places.add_partition_offset(&self.topic, partition, offset(partition))?;
-            }
-            anyhow::Ok(places)
-        };
-        if self.cursor.topic_id != topic_id {
-            let oldest = consumer.offsets_for_times(places(&|_| Offset::Beginning)?, PATIENCE)?;
-            oldest.elements().iter().try_for_each(|it| it.error())?;
-            ensure!(self.identify()?.0 == topic_id, "it is being made again");
-            if self.cursor.topic_id != 0 {
-                tracing::warn!(
-                    topic = self.topic,
-                    "this is a new topic; reading it from its beginning"
-                );
-            }
-            self.cursor = KafkaCursor { topic_id, offsets: BTreeMap::new() };
+        if self.cursor.topic_id == 0 {
+            let oldest = self.oldest(consumer, (topic_id, partitions))?;
+            self.cursor = KafkaCursor::at_zero(topic_id);
             self.cursor.advance(&oldest);
+        } else if self.cursor.topic_id != topic_id {
+            tracing::warn!(
+                topic = self.topic,
+                "this is a new topic; reading it from its beginning"
+            );
+            self.cursor = KafkaCursor::at_zero(topic_id);
         }
-        let next = |partition| self.cursor.offsets.get(&partition).copied().unwrap_or(0);
-        Ok(consumer.assign(&places(&|partition| Offset::Offset(next(partition)))?)?)
+        self.begun.clear();
+        let start = |partition| Offset::Offset(self.cursor.start(partition));
+        Ok(consumer.assign(&self.places(partitions, start)?)?)
+    }
+
+    fn oldest(
+        &self,
+        consumer: &BaseConsumer<LoggingContext>,
+        (topic_id, partitions): Identity,
+    ) -> anyhow::Result<TopicPartitionList> {
+        let beginnings = self.places(partitions, |_| Offset::Beginning)?;
+        let oldest = consumer.offsets_for_times(beginnings, PATIENCE)?;
+        oldest.elements().iter().try_for_each(|it| it.error())?;
+        ensure!(self.identify()?.0 == topic_id, "it is being made again");
+        Ok(oldest)
+    }
+
+    fn places(
+        &self,
+        partitions: usize,
+        offset: impl Fn(i32) -> Offset,
+    ) -> anyhow::Result<TopicPartitionList> {
+        let mut places = TopicPartitionList::new();
+        for partition in 0..partitions as i32 {
+            places.add_partition_offset(&self.topic, partition, offset(partition))?;
+        }
+        Ok(places)
     }
 
     fn wait(&mut self, error: &anyhow::Error) -> Vec<KafkaMessage> {

@@ -1,11 +1,14 @@
 //! Publishes to an ordinary topic, of which it asks no setting. It is no part of the log.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminOptions, NewTopic, TopicReplication};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use tokio::time::timeout;
 
@@ -23,6 +26,8 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 pub struct KafkaForwarder {
     brokers: Brokers,
     topic: String,
+    /// A topic may take only small batches, so each refusal for size halves this. A larger event goes alone.
+    batch_bytes: usize,
     /// It is dropped after any failure, so that nothing overtakes a message that it has given up.
     producer: Option<BackgroundDrop<FutureProducer<LoggingContext>>>,
 }
@@ -32,7 +37,7 @@ impl KafkaForwarder {
     pub fn new(KafkaAddress { brokers, topic, security }: &KafkaAddress) -> anyhow::Result<Self> {
         let brokers = Brokers::new(brokers, security.as_deref()).map_err(anyhow::Error::msg)?;
         admin::create(&brokers).map_err(anyhow::Error::msg)?;
-        Ok(Self { brokers, topic: topic.clone(), producer: None })
+        Ok(Self { brokers, topic: topic.clone(), batch_bytes: 1 << 16, producer: None })
     }
 
     /// Returns once all in-sync replicas have these messages. After a failure some may be stored, but none
@@ -46,6 +51,30 @@ impl KafkaForwarder {
                 BackgroundDrop::new(producer.map_err(|it| anyhow!(brokers::explain(&it)))?)
             }
         };
+        // A broker refuses a gap in a producer's sequence numbers only while it remembers a message of that
+        // producer in the partition. So a key's other messages wait until its first has been confirmed.
+        let mut keys = HashSet::new();
+        let (firsts, others) = messages.iter().partition(|(key, _)| keys.insert(key));
+        let sent =
+            self.deliver(&producer, firsts).and_then(|()| self.deliver(&producer, others)).await;
+        match sent.as_ref().map_err(|it| it.downcast_ref().and_then(KafkaError::rdkafka_error_code))
+        {
+            Ok(()) => self.producer = Some(producer),
+            Err(Some(
+                RDKafkaErrorCode::MessageSizeTooLarge | RDKafkaErrorCode::MessageBatchTooLarge,
+            )) => {
+                self.batch_bytes = self.batch_bytes.div_ceil(2);
+            }
+            Err(_) => {}
+        }
+        sent
+    }
+
+    async fn deliver(
+        &self,
+        producer: &FutureProducer<LoggingContext>,
+        messages: Vec<&(String, String)>,
+    ) -> anyhow::Result<()> {
         let mut deliveries = Vec::new();
         for (key, value) in messages {
             let record = FutureRecord::to(&self.topic).key(key).payload(value);
@@ -57,7 +86,6 @@ impl KafkaForwarder {
             return Err(anyhow!(cause.unwrap_or("no broker has confirmed the events".into())));
         };
         delivered.with_context(|| format!("cannot publish to {}", self.topic))?;
-        self.producer = Some(producer);
         Ok(())
     }
 
@@ -80,8 +108,7 @@ impl KafkaForwarder {
             .set("compression.type", "lz4")
             // A key gets the partition that Kafka's own client would choose.
             .set("partitioner", "murmur2")
-            // A topic may take only small batches. A larger event still goes, alone.
-            .set("batch.size", "65536");
+            .set("batch.size", self.batch_bytes.to_string());
         config
     }
 }

@@ -16,6 +16,7 @@ mod admin;
 mod appender;
 mod background_drop;
 mod brokers;
+mod cursor;
 mod deletion;
 mod election;
 mod events;
@@ -47,8 +48,9 @@ use crate::{Log, LogError, Offset, Record, Roll, Stream, Topics};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
+pub use cursor::KafkaCursor;
 use events::KafkaTopics;
-pub use follower::{KafkaCursor, KafkaFollower, KafkaMessage};
+pub use follower::{KafkaFollower, KafkaMessage};
 pub use forwarder::KafkaForwarder;
 use leader_search::LeaderCache;
 
@@ -168,6 +170,12 @@ impl Log for KafkaLog {
 
     async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
         deletion::waits(self.trimmer.client()?, &self.streams[&stream].0.topic).await
+    }
+
+    async fn confirm_deletion(&self) -> Result<(), LogError> {
+        let admin = self.trimmer.client()?;
+        let confirm = |stream| deletion::await_replicas(&admin, &self.streams[&stream].0.topic);
+        tokio::try_join!(confirm(Stream::Control), confirm(Stream::Shard(0))).map(drop)
     }
 }
 

@@ -97,6 +97,18 @@ pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
     config
 }
 
+/// Someone else's Kafka may be far away. A fetch that times out is repeated at the same size, for ever.
+pub(super) fn follower(brokers: &Brokers) -> ClientConfig {
+    let mut config = consumer(brokers);
+    config
+        .set("isolation.level", "read_committed")
+        .set("socket.timeout.ms", "30000")
+        .set("fetch.max.bytes", (2 << 20).to_string())
+        // It may not exceed the fetch. A larger message is still delivered.
+        .set("message.max.bytes", (2 << 20).to_string());
+    config
+}
+
 /// Events may compress 250 times, and a fetch is limited by its compressed size. A larger batch is still
 /// delivered, and has at most [`MAX_EVENT_BATCH_BYTES`].
 pub(super) fn event_consumer(brokers: &Brokers, partitions: usize) -> ClientConfig {
@@ -137,3 +149,17 @@ impl ClientContext for LoggingContext {
 }
 
 impl rdkafka::consumer::ConsumerContext for LoggingContext {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fetch_fits_its_timeout_on_a_slow_link() {
+        let brokers = Brokers::new(&["127.0.0.1:1".into()], None).unwrap();
+        let config = follower(&brokers).create_native_config().unwrap();
+        let get = |name| config.get(name).unwrap().trim_end_matches('\0').parse::<u64>().unwrap();
+        let kilobits_a_second = get("fetch.max.bytes") * 8 / get("socket.timeout.ms");
+        assert!(kilobits_a_second < 1000, "{kilobits_a_second}");
+    }
+}

@@ -129,7 +129,10 @@ pub(super) async fn topic(
                 value,
             };
             let messages = Vec::from_iter(batch.into_iter().map(message));
-            return origin.publish(&*to.topics(), messages.into_iter()).await.map(drop);
+            return origin
+                .publish(&*to.topics(), messages.into_iter(), Offset::MAX)
+                .await
+                .map(drop);
         };
         // In the embedded log, each part is one partition.
         for (partition, Part { name, .. }) in origin.parts.iter().enumerate() {

@@ -43,8 +43,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// No release can decode this control record, and no node goes past a record that it cannot decode.
 const SEAL: &[u8] = b"`move-log` has ended this log";
 
-const RUNNING: &str =
-    "the old log is still in use; stop all workers, coordinators and gateways, but not the logs";
+const RUNNING: &str = "the old log is still in use; stop all workers, coordinators and gateways, and then \
+    `drain` and every other command, but not the logs";
 const NOT_DRAINED: &str = "Kafka cannot hold what this cluster needs to recover from a crash; start \
     its nodes on the old log, and stop them while `drain` is running";
 const START_OVER: &str = "The old log is intact; move it into a log that was never used";

@@ -221,12 +221,13 @@ impl TopicOrigin {
         &self,
         topics: &dyn Topics,
         messages: impl Iterator<Item = Message> + Clone,
+        read: Offset,
     ) -> Result<Vec<Offset>, LogError> {
         let publish = |Part { name, partitions, .. }: &'_ Part| {
             let own = messages.clone().filter(|it| partitions.contains(&(it.group as usize)));
             let own = own.map(|it| Message { group: it.group - partitions.start as u32, ..it });
             let (name, own) = (name.clone(), Vec::from_iter(own));
-            async move { topics.publish(&name, &own).await }
+            async move { topics.publish_fenced(&name, &own, read).await }
         };
         let publications = Vec::from_iter(self.parts.iter().map(publish));
         let ends = self.join(try_join_all(publications).await?)?;
@@ -255,12 +256,22 @@ impl Topics for MovedTopics {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
+        self.publish_fenced(topic, messages, Offset::MAX).await
+    }
+
+    async fn publish_fenced(
+        &self,
+        topic: &str,
+        messages: &[Message],
+        read: Offset,
+    ) -> Result<Vec<Offset>, LogError> {
+        let read = read.saturating_sub(self.origin.streams[&Stream::Control]);
         let Some(origin) = self.origin.topics.get(topic) else {
-            return self.topics.publish(topic, messages).await;
+            return self.topics.publish_fenced(topic, messages, read).await;
         };
         let place = |it: &Message| Message { group: it.group % origin.in_use as u32, ..it.clone() };
         let placed = Vec::from_iter(messages.iter().map(place));
-        let mut ends = origin.publish(&*self.topics, placed.iter().cloned()).await?;
+        let mut ends = origin.publish(&*self.topics, placed.iter().cloned(), read).await?;
         ends.truncate(origin.in_use);
         Ok(ends)
     }
@@ -293,6 +304,10 @@ impl Topics for MovedTopics {
             if (kept.start..=kept.end).contains(&noted.0) { *noted } else { (kept.start, None) }
         };
         Ok(bounds.iter().zip(&origin.first_starts).map(start).collect())
+    }
+
+    async fn accept_gaps(&self, topic: &str) -> Result<u64, LogError> {
+        self.topics.accept_gaps(topic).await
     }
 
     fn set_time(&self, now: Duration) {

@@ -6,6 +6,7 @@
 // sync-error:  fdatasync fails.
 // slow-sync:   fdatasync takes 300 ms.
 // full:        pwrite fails.
+// small-disk:  the machine's folder is a disk of 64 MiB, to pwrite and statvfs.
 // write-cache: a pwrite to a file that has contents takes effect only with the file's next sync, so
 //              that a kill loses what a power cut would.
 // hung-sync:   fdatasync waits.
@@ -16,8 +17,10 @@
 // The file `writes` gets the offset and the length of every pwrite.
 
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
@@ -25,6 +28,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -111,11 +115,35 @@ static int is_witness(int file) {
     return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "shm/epochwright-log-");
 }
 
+#define SMALL_DISK (64 << 20)
+static _Thread_local off_t left;
+
+static int count(const char *path, const struct stat *status, int kind) {
+    if (kind == FTW_F) left -= status->st_size;
+    return 0;
+}
+
+static off_t free_bytes(void) {
+    left = SMALL_DISK;
+    ftw(getenv("FAULTS"), count, 8);
+    return left > 0 ? left : 0;
+}
+
+int statvfs(const char *path, struct statvfs *disk) {
+    int failed = ((typeof(&statvfs))dlsym(RTLD_NEXT, "statvfs"))(path, disk);
+    if (has("small-disk")) disk->f_frsize = 1, disk->f_blocks = SMALL_DISK, disk->f_bavail = free_bytes();
+    return failed;
+}
+
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     int writes = open_fault("writes", O_WRONLY | O_APPEND);
     if (writes >= 0) dprintf(writes, "%ld %zu\n", (long)offset, length), close(writes);
     if (has("full")) return errno = ENOSPC, -1;
     struct stat status;
+    if (has("small-disk") && !is_witness(file) && !fstat(file, &status) &&
+        offset + (off_t)length - status.st_size > free_bytes()) {
+        return errno = ENOSPC, -1;
+    }
     if (has("write-cache") && !is_witness(file) && !fstat(file, &status) && status.st_size) {
         return hold(file, bytes, length, offset), length;
     }

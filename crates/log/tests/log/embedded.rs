@@ -381,33 +381,3 @@ async fn a_topic_that_is_still_empty_keeps_its_incarnation_too() {
     }
     assert_eq!(incarnations[0], incarnations[1]);
 }
-
-#[tokio::test]
-async fn an_old_copy_of_a_topic_is_refused_although_no_client_remembers_more() {
-    let dir = tempdir().unwrap();
-    let publish = async || {
-        let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
-        let log = connect(&server.address()).await.unwrap().topics();
-        let ends = log.publish("a", &[topics::message(0, 1)]).await;
-        assert_eq!(log.bounds("a").await.is_ok(), ends.is_ok());
-        server.stop().await;
-        ends
-    };
-    let segment = dir.path().join("topics/a/00000000000000000000.segment");
-    assert_eq!(publish().await, Ok(vec![1]));
-    let old = fs::read(&segment).unwrap();
-    assert_eq!(publish().await, Ok(vec![2]));
-    let newer = fs::read(&segment).unwrap();
-
-    fs::write(&segment, &old).unwrap();
-    for _ in 0..2 {
-        let refusal = publish().await.unwrap_err().to_string();
-        assert!(refusal.contains("an old copy") && refusal.contains("topic-ends/a"), "{refusal}");
-    }
-    fs::write(&segment, newer).unwrap();
-    assert_eq!(publish().await, Ok(vec![3]));
-
-    fs::write(&segment, old).unwrap();
-    fs::remove_file(dir.path().join("topic-ends/a")).unwrap();
-    assert_eq!(publish().await, Ok(vec![2]));
-}

@@ -5,13 +5,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochwright_log::{Message, Stream, attach};
+use epochwright_log::embedded::witness_path;
+use epochwright_log::{LogError, Message, Stream, attach};
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
 use crate::bad_machine::eventually;
 use crate::conformance::{noise, numbered, read};
-use crate::replicas::{Replicas, files_with};
+use crate::replicas::{Replicas, copy, files_with};
 use crate::replicated::append;
 use crate::topics::{message, publish};
 use crate::traffic::Traffic;
@@ -41,7 +42,7 @@ fn file_at(path: PathBuf) -> PathBuf {
 async fn assert_event(replicas: &Replicas, offset: u64, expected: &str) {
     let topics = replicas.client().await.topics();
     eventually("the event", async || match topics.read("a", &[offset]).next().await.unwrap() {
-        Err(epochwright_log::LogError::Unavailable(_)) => false,
+        Err(LogError::Unavailable(_)) => false,
         batch => batch.unwrap().first().inspect(|it| assert_eq!(it.1.bytes, expected)).is_some(),
     })
     .await;
@@ -193,4 +194,76 @@ async fn attachments_outlast_a_trim_a_power_cut_and_the_loss_of_each_disk_in_tur
         let found: Vec<_> = timeout(Duration::from_secs(30), all.collect()).await.unwrap();
         assert!(kept.iter().all(|record| found.contains(record)), "after losing disk {victim}");
     }
+}
+
+#[tokio::test]
+async fn a_follower_mends_a_record_that_nobody_reads() {
+    let check = async |place: &str| {
+        let replicas = Replicas::start().await;
+        let topics = replicas.client().await.topics();
+        publish(&*topics, "a", &[event("a sold seat")]).await;
+        if place != "journal" {
+            topics.await_erasure("a").await.unwrap();
+        }
+        let folder = replicas.folder(replicas.await_health().await[1]);
+        let has_it = async || !files_with(&folder, b"a sold seat").is_empty();
+        eventually("the event", has_it).await;
+        flip_in(&folder.join(place), b"a sold seat");
+        eventually("a new copy", has_it).await;
+    };
+    tokio::join!(check("topics/a"), check("journal"));
+}
+
+#[tokio::test]
+async fn a_replica_that_starts_on_a_full_disk_waits_for_space() {
+    let mut replicas = Replicas::start().await;
+    replicas.kill(0).await;
+    replicas.set(0, "full", true);
+    replicas.set(0, "writes", true);
+    replicas.run(0);
+    let writes = replicas.folder(0).with_file_name("writes");
+    let has_tried_again = async || fs::read_to_string(&writes).unwrap().lines().count() > 1;
+    eventually("a second attempt", has_tried_again).await;
+    replicas.set(0, "full", false);
+    replicas.await_health().await;
+}
+
+#[tokio::test]
+async fn a_replica_that_knows_of_a_lost_commit_stops_the_log_and_keeps_its_copy() {
+    let mut replicas = Replicas::start().await;
+    let [keeper, restored, lagging] = replicas.await_health().await;
+    let (folder, old) = (replicas.folder(restored), tempfile::tempdir().unwrap());
+    replicas.kill(restored).await;
+    replicas.kill(lagging).await;
+    copy(&folder, old.path());
+    let memory = fs::read(witness_path(&folder)).unwrap();
+    replicas.run(restored);
+    let offset = append(&replicas, Stream::Control, "a sold seat").await;
+    // The first change of the note may be from before that commit.
+    let note = || fs::read(replicas.folder(keeper).join("committed")).ok();
+    for _ in 0..2 {
+        let before = note();
+        append(&replicas, Stream::Control, "a later record").await;
+        eventually("a note of the commit", async || note() != before).await;
+    }
+    replicas.kill(keeper).await;
+    replicas.kill(restored).await;
+    copy(old.path(), &folder);
+    fs::write(witness_path(&folder), memory).unwrap();
+    [restored, lagging].into_iter().for_each(|number| replicas.run(number));
+    let log = replicas.client().await;
+
+    replicas.run(keeper);
+    let is_refused =
+        async || matches!(log.bounds(Stream::Control).await, Err(LogError::Corrupt(_)));
+    eventually("a refusal", is_refused).await;
+    for number in 0..3 {
+        replicas.kill(number).await;
+    }
+    for number in [restored, lagging] {
+        copy(&replicas.folder(keeper), &replicas.folder(number));
+    }
+    (0..3).for_each(|number| replicas.run(number));
+    let log = replicas.client().await;
+    assert_eq!(read(&*log, Stream::Control, offset, 1).await[0].bytes, "a sold seat");
 }

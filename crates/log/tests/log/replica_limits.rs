@@ -1,15 +1,19 @@
 //! Three replicas with large records, many topics, and a follower that takes nothing.
 
 use std::fs;
+use std::time::Duration;
 
 use epochwright_log::{MAX_RECORD_BYTES, Message, Stream, Topics};
 use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use tokio::time::timeout;
 
 use crate::bad_machine::eventually;
 use crate::conformance::{noise, read};
+use crate::free_address;
 use crate::replicas::{Replicas, pid};
 use crate::replicated::append;
+use crate::slow_link::SlowLink;
 use crate::topics::{message, publish};
 use crate::traffic::Traffic;
 
@@ -74,4 +78,57 @@ async fn await_first_event(topics: &dyn Topics, topic: &str, expected: Message) 
         batch.first().inspect(|(_, event)| assert!(event.bytes == expected.value)).is_some()
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_follower_behind_a_slow_link_does_not_hold_the_leaders_journal() {
+    let (mut replicas, link) = (Replicas::start().await, SlowLink::new(1e6, Duration::ZERO));
+    let [_, _, slow] = replicas.await_health().await;
+    replicas.kill(slow).await;
+    let (listen, addresses) = (free_address(), &replicas.addresses);
+    link.forward(&addresses[slow], &listen).await;
+    replicas.servers[slow] =
+        Some(Replicas::spawn(&listen, addresses, slow, &replicas.folder(slow)));
+    replicas.await_health().await;
+    let (log, record) = (replicas.client().await, noise(500_000));
+    for _ in 0..3 {
+        for _ in 0..60 {
+            eventually("an append", async || {
+                log.append(Stream::Shard(0), record.clone()).await.is_ok()
+            })
+            .await;
+        }
+        // It retires a segment, but waits for the slow follower.
+        timeout(Duration::from_secs(1), log.roll(Stream::Shard(0))).await.ok();
+    }
+    for number in (0..3).filter(|&number| number != slow) {
+        let oldest = replicas.folder(number).join(format!("journal/{:020}.segment", 0));
+        eventually("the journal to shrink", async || !oldest.exists()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_replica_does_not_load_its_whole_journal() {
+    let mut replicas = Replicas::start().await;
+    let largest = noise(MAX_RECORD_BYTES);
+    for _ in 0..56 {
+        append(&replicas, Stream::Shard(0), largest.clone()).await;
+    }
+    let [leader, follower, _] = replicas.await_health().await;
+    // A healthy follower may still lack many large entries. The note's first 16 bytes are its frame.
+    let note = |it| Some(fs::read(replicas.folder(it).join("committed")).ok()?.get(16..)?.to_vec());
+    let log = replicas.client().await;
+    eventually("it to catch up", async || {
+        let statuses = log.replicas();
+        statuses[follower].entries == statuses[leader].entries && note(follower) == note(leader)
+    })
+    .await;
+    replicas.kill(follower).await;
+    replicas.run(follower);
+    eventually("a trim", async || log.trim(Stream::Shard(0), 56).await.is_ok()).await;
+    eventually("its effect", async || log.confirm_deletion().await.is_ok()).await;
+    let pid = pid(replicas.servers[follower].as_ref().unwrap());
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    assert!(peak.parse::<usize>().unwrap() << 10 < 48 * MAX_RECORD_BYTES, "it took {peak} kB");
 }

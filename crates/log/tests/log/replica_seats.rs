@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::conformance::read;
 use crate::free_address;
-use crate::replicas::Replicas;
+use crate::replicas::{Replicas, files_with};
 use crate::replicated::append;
 use crate::traffic::Traffic;
 
@@ -102,5 +102,48 @@ async fn a_start_with_the_replicas_in_another_order_is_refused_and_leaves_no_tra
     assert!(!exit.unwrap().success());
     traffic.check(&replicas.address()).await;
     replicas.run(0);
+    replicas.await_health().await;
+}
+
+/// Replaces replica 2 at a new address. Returns the former addresses.
+async fn replace_the_last(replicas: &mut Replicas) -> [String; 3] {
+    let former = replicas.addresses.clone();
+    replicas.lose_disk(2).await;
+    replicas.addresses[2] = free_address();
+    replicas.run(2);
+    replicas.await_health().await;
+    former
+}
+
+#[tokio::test]
+async fn a_replaced_replica_that_returns_empty_does_not_take_its_seat_back() {
+    for loses_a_disk in [false, true] {
+        let mut replicas = Replicas::start().await;
+        let former = replace_the_last(&mut replicas).await;
+        let offset = append(&replicas, Stream::Control, "a sold seat").await;
+        for number in 0..3 {
+            replicas.switch_off(number).await;
+        }
+        if loses_a_disk {
+            fs::remove_dir_all(replicas.folder(0)).unwrap();
+        }
+        let _old = Replicas::spawn(&former[2], &former, 2, &replicas.spare_folder());
+        (0..2).for_each(|number| replicas.run(number));
+        sleep(Duration::from_secs(2)).await;
+        replicas.run(2);
+        replicas.await_health().await;
+        assert_sold(&replicas, offset).await;
+        assert_eq!(replicas.client().await.replicas()[2].address, replicas.addresses[2]);
+        assert!(files_with(&replicas.spare_folder(), b"a sold seat").is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_replacement_may_have_a_former_address() {
+    let mut replicas = Replicas::start().await;
+    let former = replace_the_last(&mut replicas).await;
+    replicas.lose_disk(2).await;
+    replicas.addresses = former;
+    replicas.run(2);
     replicas.await_health().await;
 }

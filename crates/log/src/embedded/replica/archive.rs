@@ -21,7 +21,9 @@ use super::command::{Index, LogId, Types};
 use super::health::Health;
 use super::journal::Journal;
 use super::ledger::{Ledger, Summary};
+use super::room::Room;
 use crate::LogError;
+use crate::Stream::Control;
 use crate::embedded::folder;
 use crate::embedded::service::Channel;
 use crate::embedded::store::Store;
@@ -35,6 +37,8 @@ pub(super) struct Archive {
     saved: Mutex<Saved>,
     /// Held while the summary is replaced.
     turn: tokio::sync::Mutex<()>,
+    /// Held by the thread that writes it, which goes on if its future is dropped.
+    writing: Arc<tokio::sync::Mutex<()>>,
 }
 
 struct Saved {
@@ -50,7 +54,14 @@ impl Archive {
         let ledger = Mutex::new(summary.clone().into());
         let saved = Mutex::new(Saved { summary, is_known_to_raft: true });
         Ok((
-            Arc::new(Archive { store, journal, ledger, saved, turn: Default::default() }),
+            Arc::new(Archive {
+                store,
+                journal,
+                ledger,
+                saved,
+                turn: Default::default(),
+                writing: Arc::default(),
+            }),
             is_whole,
         ))
     }
@@ -66,6 +77,30 @@ impl Archive {
         }
         self.settle(last).await?;
         Ok(!self.saved.lock().is_known_to_raft)
+    }
+
+    /// Applies the entries that are known to be committed, a batch at a time. Raft would read all at once.
+    pub(super) async fn replay(&self) -> io::Result<()> {
+        loop {
+            let next = self.ledger.lock().head.applied.next_index();
+            let batch =
+                self.journal.batch(next..self.journal.committed_at_start().next_index()).await?;
+            if batch.is_empty() {
+                return Ok(());
+            }
+            let mut ledger = self.ledger.lock();
+            batch.into_iter().for_each(|entry| drop(ledger.apply(entry)));
+        }
+    }
+
+    /// Whether the journal would have to keep too much for a follower that needs it from `next` on.
+    pub(super) fn has_outrun(&self, next: Index) -> bool {
+        let settled = self.saved.lock().summary.head.applied.next_index();
+        next < settled && {
+            let segments = self.journal.closed_segments();
+            let held = segments.iter().filter(|it| next < it.end && it.end <= settled).count();
+            held > 1 || segments.len() > *TUNING.replica.closed_segments.end()
+        }
     }
 
     /// The end of the segments that should leave the journal now.
@@ -85,6 +120,14 @@ impl Archive {
     /// Makes the journal unnecessary up to the entry `last`.
     async fn settle(&self, last: Option<LogId>) -> Result<(), LogError> {
         let summary = self.ledger.lock().summary(last);
+        // Any channel's trim may free the space that another one needs.
+        let mut erased = Ok(());
+        for (channel, bounds) in &summary.channels {
+            let stored = self.store.bounds(channel).await?.unwrap_or_default();
+            let outcome = self.store.erase_before(channel, bounds.start.min(stored.end)).await;
+            erased = erased.and(outcome);
+        }
+        erased?;
         for (channel, bounds) in &summary.channels {
             self.settle_channel(channel, bounds).await?;
         }
@@ -101,7 +144,6 @@ impl Archive {
 
     async fn settle_channel(&self, channel: &Channel, wanted: &Bounds) -> Result<(), LogError> {
         let stored = self.store.bounds(channel).await?.unwrap_or_default();
-        self.store.erase_before(channel, wanted.start.min(stored.end)).await?;
         let mut next = wanted.start.max(stored.end);
         while next < wanted.end {
             let places =
@@ -112,14 +154,24 @@ impl Archive {
             let mut records =
                 self.journal.records(&places, next).await.map_err(LogError::unavailable)?;
             records.retain(|record| record.offset < wanted.end);
+            let bytes = records.iter().map(|record| record.bytes.len() as u64).sum();
+            if *channel != Channel::Stream(Control)
+                && !Room::of(&self.store.folder).await.allows_copy(bytes)
+            {
+                return Err(LogError::unavailable("the disk is nearly full"));
+            }
             next = self.store.copy_in(channel, wanted.start, records).await?;
         }
         Ok(())
     }
 
     async fn save(&self, summary: Summary) -> io::Result<()> {
-        let folder = self.store.folder.clone();
-        let save = move || folder::save(&folder.file("summary"), &summary).map(|()| summary);
+        let (folder, writing) =
+            (self.store.folder.clone(), self.writing.clone().lock_owned().await);
+        let save = move || {
+            let _writing = writing;
+            folder::save(&folder.file("summary"), &summary).map(|()| summary)
+        };
         let summary = spawn_blocking(save).await??;
         let mut saved = self.saved.lock();
         saved.is_known_to_raft &= saved.summary.head.applied == summary.head.applied;

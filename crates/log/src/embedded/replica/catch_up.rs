@@ -49,6 +49,12 @@ pub(super) async fn fetch(
     summary: &mut Summary,
     (incoming, outgoing): &mut Connection,
 ) -> Result<(), LogError> {
+    // A full disk takes nothing until it has been trimmed.
+    for (channel, wanted) in &summary.channels {
+        if let Some(stored) = store.bounds(channel).await?.filter(|it| it.start < wanted.start) {
+            store.writer(channel).await?.trim(wanted.start.min(stored.end)).await?;
+        }
+    }
     for (channel, wanted) in &mut summary.channels {
         let mut next = wanted.start.max(store.bounds(channel).await?.unwrap_or_default().end);
         while next < wanted.end {

@@ -25,6 +25,9 @@ impl Replica {
                 self.heed_clients(),
                 self.stand_when_due(raft),
                 self.hand_over_when_unfit(raft),
+                self.watch_room(),
+                self.note_commits(),
+                self.scrub(),
                 self.keep_tidy(raft)
             )
         };
@@ -159,7 +162,10 @@ impl Replica {
                 _ => {}
             }
             was_failing = tidied.is_err();
-            if !was_failing && let Ok(erased) = self.archive.journal.delete_purged().await {
+            if !was_failing
+                && let Ok(erased) =
+                    self.archive.journal.delete_purged(self.store().folder.clone()).await
+            {
                 self.erased_before.store(erased, Ordering::SeqCst);
             }
             sleep(TUNING.replica.tidy_interval).await;

@@ -18,11 +18,13 @@ use super::guard::{self, Admission, Standing, TooManyLost};
 use super::journal_writer::Change;
 use super::network::Network;
 use super::peers::{PeerRequest, Refusal};
+use super::room::Room;
 use super::seats::{REPLICAS, Seat};
 use super::{Raft, Replica, rebuild};
+use crate::ReplicaState;
 use crate::tuning::TUNING;
 
-const TOO_MANY_LOST: &str = "two replicas have lost their data or have another log's, and the third \
+pub(super) const TOO_MANY_LOST: &str = "two replicas have lost their data or have another log's, and the third \
     may lack acknowledged records. Put a lost folder back. To go on with what the third has, stop all \
     three, and copy its folder over the other two";
 
@@ -47,8 +49,10 @@ impl Replica {
         if journal.newest().1.is_none() {
             journal.blocking_append([first_entry()?]).await?;
         }
+        self.archive.replay().await?;
         let (peers, health) = (self.peers.clone(), self.health.clone());
-        let network = Network { peers, store: self.archive.store.clone(), health };
+        let network =
+            Network { peers, archive: self.archive.clone(), health, alarm: self.alarm.clone() };
         let (number, config) = (self.peers.own as u64, Arc::new(config().validate()?));
         let raft = Raft::new(number, config, network, journal, self.archive.clone()).await?;
         Ok(self.raft.get_or_init(|| raft))
@@ -72,7 +76,11 @@ impl Replica {
                 }
             }
         };
-        tokio::select! { () = reach => {}, () = lower => {} }
+        tokio::select! {
+            () = reach => {}
+            () = lower => {}
+            Err(error) = self.make_room_to_rebuild() => return Err(error),
+        }
         if self.bar.lock().is_some() {
             journal.change(Change::BeginWitness).await?;
         }
@@ -83,6 +91,28 @@ impl Replica {
             tracing::info!("this replica has caught up");
         }
         Ok(())
+    }
+
+    /// Deletes the damaged files early if the disk runs out, provided that the others can do without them.
+    async fn make_room_to_rebuild(&self) -> anyhow::Result<()> {
+        while self.is_rebuilding.load(Ordering::SeqCst) {
+            sleep(TUNING.replica.tidy_interval).await;
+            if Room::of(&self.store().folder).await.is_short() && self.has_sound_peers().await {
+                let folder = self.store().folder.clone();
+                return Ok(spawn_blocking(move || rebuild::discard(folder.root())).await??);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether both have their data, and one of them leads and knows of no damage.
+    async fn has_sound_peers(&self) -> bool {
+        let mut leads = false;
+        for peer in self.peers.others() {
+            let report = self.report_of(&self.peers.seats()[peer], peer).await;
+            leads |= report.is_some_and(|it| it.state == ReplicaState::Leader);
+        }
+        leads && self.ask_both().await.is_ok_and(|peers| peers.iter().all(|it| !it.is_empty()))
     }
 
     /// Fails once another folder turns out to have held this seat since, so that the guard decides anew.
@@ -125,9 +155,7 @@ impl Replica {
         let answer = self.peers.ask(peer, &PeerRequest::Standing).await;
         if let Err(Refusal::Replaced(holder)) = &answer
             && self.raft.get().is_none()
-            && (self.standing().is_empty()
-                || holder.address == self.peers.seats()[self.peers.own].address)
-            && !self.peers.is_at_work(holder).await
+            && self.may_succeed(holder, peer, third).await?
         {
             self.peers.update(|seats| seats.succeed(self.peers.own, holder))?;
         }

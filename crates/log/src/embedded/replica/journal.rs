@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::command::{Entry, Index, LogId, Types, Vote, command_of, weight_of};
+use super::commits;
 use super::guard::Promises;
 use super::health::Health;
 use super::journal_writer::{Change, Job, JournalWriter};
@@ -33,8 +34,6 @@ use crate::{Offset, Record};
 pub(super) struct Journal(Arc<Shared>);
 
 struct Shared {
-    path: LogPath,
-    /// Raft applies the entries up to this one a few at a time when it starts, and all others at once.
     committed_at_start: Option<LogId>,
     tail: Mutex<Tail>,
     synced: watch::Receiver<Confirmed>,
@@ -81,8 +80,11 @@ impl Journal {
             entries.map(|mut entries| entries.pop().map(|entry| entry.log_id))
         };
         let mut last = id_at(bounds.end.saturating_sub(1))?.or(purged);
-        let found = summary.committed.map_or(Ok(None), |committed| id_at(committed.index))?;
-        let committed_at_start = found.filter(|_| found == summary.committed);
+        let mut committed_at_start = None;
+        for committed in summary.committed.into_iter().chain(commits::noted(&folder)) {
+            let found = id_at(committed.index)?.filter(|found| *found == committed);
+            committed_at_start = committed_at_start.max(found);
+        }
         if last < purged {
             files.truncate(bounds.start)?;
             last = purged;
@@ -112,7 +114,6 @@ impl Journal {
         let room = Arc::new(Semaphore::new(TUNING.replica.max_unsynced_bytes));
         Ok((
             Journal(Arc::new(Shared {
-                path,
                 committed_at_start,
                 tail,
                 synced,
@@ -129,6 +130,10 @@ impl Journal {
     pub(super) fn newest(&self) -> Promises {
         let tail = self.0.tail.lock();
         (tail.vote, tail.last)
+    }
+
+    pub(super) fn committed_at_start(&self) -> Option<LogId> {
+        self.0.committed_at_start
     }
 
     pub(super) fn vote_stored_at(&self) -> Option<Instant> {
@@ -151,9 +156,11 @@ impl Journal {
     }
 
     /// Deletes the files of purged entries, and returns the index before which none is on the disk.
-    pub(super) async fn delete_purged(&self) -> io::Result<Index> {
-        let (path, oldest) = (self.0.path.clone(), self.0.synced.borrow().segments()[0].start);
-        let delete = move || delete_gradually(&StreamFiles::files_before(&path, oldest)?);
+    pub(super) async fn delete_purged(&self, folder: Arc<Folder>) -> io::Result<Index> {
+        let oldest = self.0.synced.borrow().segments()[0].start;
+        // The thread keeps the folder locked, or it could meet a rebuilt journal's files.
+        let delete =
+            move || delete_gradually(&StreamFiles::files_before(&folder.file("journal"), oldest)?);
         spawn_blocking(delete).await?.map(|()| oldest)
     }
 
@@ -165,7 +172,7 @@ impl Journal {
     }
 
     /// The first of these entries, about one batch of them. It has none that were purged.
-    async fn batch(&self, wanted: Range<Index>) -> io::Result<Vec<Entry>> {
+    pub(super) async fn batch(&self, wanted: Range<Index>) -> io::Result<Vec<Entry>> {
         let recent = self.0.tail.lock().batch(wanted);
         match recent {
             Ok(entries) => Ok(entries),
@@ -173,7 +180,8 @@ impl Journal {
         }
     }
 
-    async fn read_older(&self, ranges: Vec<Range<Index>>) -> io::Result<Vec<Entry>> {
+    /// A batch of each range, from the disk. Damage is reported.
+    pub(super) async fn read_older(&self, ranges: Vec<Range<Index>>) -> io::Result<Vec<Entry>> {
         let synced = self.0.synced.clone();
         let read = move || ranges.into_iter().map(|range| read_synced(&synced, range)).collect();
         let batches: io::Result<Vec<_>> = spawn_blocking(read).await?;

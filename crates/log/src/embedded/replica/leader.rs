@@ -11,18 +11,21 @@ use futures::{FutureExt, StreamExt};
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::Replica;
 use super::command::{Command, Index, Outcome};
 use super::ledger::Ledger;
 use super::peers::PeerRequest;
+use super::room::Room;
+use super::{REPLICAS, Replica};
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::service::{Appended, Channel, Form, Service};
 use crate::embedded::stale_copy::Starts;
+use crate::embedded::topics::Replicas;
 use crate::embedded::wire::{Bounds, within};
 use crate::tuning::TUNING;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
@@ -33,6 +36,7 @@ pub(super) struct Leader {
     starts: Starts,
     pub(super) since: Instant,
     pub(super) deposed: CancellationToken,
+    pub(super) room: Mutex<Room>,
     /// Bounds the bytes that are not committed yet, for the control log and for all else.
     control_room: Arc<Semaphore>,
     bulk_room: Arc<Semaphore>,
@@ -78,8 +82,9 @@ impl Leader {
         let [control_room, bulk_room] =
             [TUNING.max_pending_bytes, TUNING.replica.bulk_window_bytes]
                 .map(|it| Semaphore::new(it).into());
+        let room = Room::of(&replica.store().folder).await.into();
         let (since, deposed) = (Instant::now(), CancellationToken::new());
-        Ok(Leader { replica, identity, starts, since, deposed, control_room, bulk_room })
+        Ok(Leader { replica, identity, starts, since, deposed, room, control_room, bulk_room })
     }
 
     /// Reads the ledger, unless a later run has begun. A client must know in which run it saw a record.
@@ -104,6 +109,24 @@ impl Leader {
             if outcome.run == Some(run) { outcome.position } else { Err(not_leading()) }
         };
         Ok(position.boxed())
+    }
+
+    /// Has every replica delete its journal up to the returned index.
+    pub(super) async fn empty_journals(&self) -> Result<Index, LogError> {
+        let commit = async { self.submit(Command::Erase).await?.await };
+        within(TUNING.replica.erasure_timeout, commit).await
+    }
+
+    /// The addresses of those that may still have entries from before `index`.
+    pub(super) async fn late_replicas(&self, index: Index, among: Replicas) -> Vec<String> {
+        let peers = &self.replica.peers;
+        let is_late = async |number| match number == peers.own {
+            true => self.replica.erased_before() < index,
+            false => (peers.ask::<Index>(number, &PeerRequest::Erased).await)
+                .map_or(among == Replicas::All, |erased| erased < index),
+        };
+        let seats = join_all((0..REPLICAS).map(is_late)).await.into_iter().zip(peers.seats());
+        seats.filter(|(is_late, _)| *is_late).map(|(_, seat)| seat.address).collect()
     }
 
     /// Waits for the record at `from`. Returns a batch of frames, and the offset after it.
@@ -178,6 +201,9 @@ impl Service for Leader {
     }
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
+        if !self.room.lock().take(channel, records.iter().map(|it| it.len() as u64).sum()) {
+            return Err(LogError::unavailable("its disks are nearly full"));
+        }
         self.submit(Command::Append(channel.clone(), records)).await
     }
 
@@ -200,28 +226,33 @@ impl Service for Leader {
         self.look(|ledger| ledger.channels.get(channel).map(|extent| extent.bounds.clone()))
     }
 
+    fn control_start(&self) -> Result<Offset, LogError> {
+        self.look(|ledger| ledger.channels[&Channel::Stream(Stream::Control)].bounds.start)
+    }
+
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {
         self.submit(Command::Trim(channel.clone(), first)).await?.await.map(drop)
     }
 
     /// The stream's records move to its own files, from which a trim erases them exactly.
     async fn roll(&self, _: Stream) -> Result<(), LogError> {
-        self.erase_trimmed().await
+        self.erase_trimmed(Replicas::Answering).await
     }
 
-    async fn erase_trimmed(&self) -> Result<(), LogError> {
-        let (index, peers) = (self.submit(Command::Erase).await?.await?, &self.replica.peers);
-        let erased = async {
-            loop {
-                let ask = |peer| peers.ask::<Index>(peer, &PeerRequest::Erased);
-                let running = join_all(peers.others().map(ask)).await.into_iter().flatten();
-                if running.chain([self.replica.erased_before()]).all(|erased| erased >= index) {
-                    return Ok(());
-                }
-                sleep(TUNING.embedded.reconnect_pause).await;
+    async fn erase_trimmed(&self, on: Replicas) -> Result<(), LogError> {
+        let (began, index) = (Instant::now(), self.empty_journals().await?);
+        loop {
+            let late = self.late_replicas(index, on).await;
+            if late.is_empty() {
+                return Ok(());
+            } else if began.elapsed() > TUNING.replica.erasure_timeout {
+                return Err(LogError::unavailable(format!(
+                    "deleted records may still be on the disk of its replica at {}",
+                    late.join(" and at ")
+                )));
             }
-        };
-        within(TUNING.replica.erasure_timeout, erased).await
+            sleep(TUNING.embedded.reconnect_pause).await;
+        }
     }
 
     async fn topics(&self) -> Result<Vec<String>, LogError> {

@@ -12,6 +12,7 @@
 mod archive;
 mod catch_up;
 mod command;
+mod commits;
 mod duties;
 mod elections;
 mod guard;
@@ -25,15 +26,19 @@ mod network;
 mod peer_server;
 mod peers;
 mod rebuild;
+mod room;
+mod scrub;
 mod seats;
 mod silence;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]
 mod storage_tests;
+mod succession;
 mod witness;
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -53,10 +58,11 @@ use self::peers::Peers;
 pub(super) use self::seats::REPLICAS;
 use self::silence::Silence;
 pub use self::witness::witness_path;
-use super::folder::{Identity, Kind};
+use super::folder::{Identity, Kind, Lock, may_pass};
 use super::leader_watch::{Elected, Report};
 use super::service::Service;
 use super::settings::{Replication, Settings};
+use super::stale_copy::StaleCopyAlarm;
 use super::store::Store;
 use crate::tuning::TUNING;
 use crate::{LogError, ReplicaState};
@@ -78,6 +84,8 @@ pub(super) struct Replica {
     /// When a client last asked this replica to take over.
     last_wanted: Mutex<Option<Instant>>,
     erased_before: AtomicU64,
+    opened: Instant,
+    pub(super) alarm: Arc<StaleCopyAlarm>,
 }
 
 impl Replica {
@@ -87,16 +95,17 @@ impl Replica {
         replication: &Replication,
         is_damaged: bool,
     ) -> io::Result<Replica> {
+        let recover = || patiently(&settings.dir, || Self::recover(settings, replication));
         if !is_damaged {
-            match Self::recover(settings, replication) {
+            match recover() {
                 Err(error) if error.kind() == ErrorKind::InvalidData => {
                     tracing::error!(%error, "this replica is damaged, and will copy the log from the others");
                 }
                 opened => return opened,
             }
         }
-        rebuild::set_aside(&settings.dir)?;
-        Self::recover(settings, replication)
+        patiently(&settings.dir, || rebuild::set_aside(&settings.dir))?;
+        recover()
     }
 
     fn recover(settings: &Settings, replication: &Replication) -> io::Result<Replica> {
@@ -118,6 +127,8 @@ impl Replica {
             leader: watch::Sender::new(None),
             last_wanted: Mutex::new(None),
             erased_before: AtomicU64::new(0),
+            alarm: StaleCopyAlarm::open(&settings.dir)?.into(),
+            opened: Instant::now(),
         })
     }
 
@@ -207,5 +218,17 @@ impl Replica {
     fn erased_before(&self) -> Index {
         let is_rebuilding = self.is_rebuilding.load(Ordering::SeqCst);
         if is_rebuilding { 0 } else { self.erased_before.load(Ordering::SeqCst) }
+    }
+}
+
+/// Repeats a step of opening `dir` for as long as it fails for a reason that may pass.
+fn patiently<T>(dir: &Path, step: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match step() {
+            Err(error) if may_pass(&error) => tracing::error!(%error, "cannot open the log yet"),
+            outcome => return outcome,
+        }
+        std::thread::sleep(TUNING.embedded.heartbeat);
+        drop(Lock::await_release(dir));
     }
 }

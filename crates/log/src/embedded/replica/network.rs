@@ -6,7 +6,6 @@ use std::time::Instant;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
-use openraft::EmptyNode;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::v2::RaftNetworkV2;
 use openraft::network::{RPCOption, RaftNetworkFactory, stream_append_sequential};
@@ -15,25 +14,28 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
+use openraft::{EmptyNode, LogIdOptionExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
+use super::archive::Archive;
 use super::catch_up;
 use super::command::{LogId, Types, Vote};
 use super::health::Health;
 use super::ledger::Summary;
 use super::peers::{PeerRequest, Peers, exchange};
 use crate::LogError;
-use crate::embedded::store::Store;
+use crate::embedded::stale_copy::StaleCopyAlarm;
 use crate::embedded::wire::{Connection, Incoming, within};
 use crate::tuning::TUNING;
 
 #[derive(Clone)]
 pub(super) struct Network {
     pub(super) peers: Arc<Peers>,
-    pub(super) store: Arc<Store>,
+    pub(super) archive: Arc<Archive>,
     pub(super) health: Arc<Health>,
+    pub(super) alarm: Arc<StaleCopyAlarm>,
 }
 
 pub(super) struct Peer {
@@ -81,6 +83,12 @@ impl Peer {
     async fn begin(&self, request: PeerRequest) -> Result<Connection, Unreachable<Types>> {
         let mut connection =
             self.network.peers.spare_or_dial(self.number).await.map_err(unreachable)?;
+        let seen = within(TUNING.timeout, exchange(&mut connection, &PeerRequest::Seen)).await;
+        let loss = self.network.archive.ledger.lock().find_loss(&seen.map_err(unreachable)?);
+        if let Some((stream, seen)) = loss {
+            self.network.alarm.raise(stream, seen);
+            return Err(unreachable(self.network.alarm.error()));
+        }
         within(TUNING.timeout, connection.1.send(&request)).await.map_err(unreachable)?;
         Ok(connection)
     }
@@ -113,11 +121,14 @@ impl RaftNetworkV2<Types> for Peer {
         Box::pin(async move {
             let (incoming, mut outgoing) = self.begin(PeerRequest::Appends).await?;
             let awaited = Arc::new(Mutex::new(None));
-            let answers =
-                stream::try_unfold((incoming, awaited.clone()), |(mut incoming, awaited)| async {
-                    let answer = next_answer(&mut incoming, &awaited).await?;
+            let archive = &self.network.archive;
+            let answers = stream::try_unfold(
+                (incoming, awaited.clone()),
+                move |(mut incoming, awaited)| async move {
+                    let answer = next_answer(&mut incoming, &awaited, archive).await?;
                     Ok(answer.map(|answer| (answer.map_err(Into::into), (incoming, awaited))))
-                });
+                },
+            );
             let send = async move {
                 let mut sent = None;
                 while let Some(request) = requests.next().await {
@@ -166,7 +177,7 @@ impl RaftNetworkV2<Types> for Peer {
         let mut connection = self.begin(PeerRequest::Snapshot(vote, snapshot.snapshot)).await?;
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            vote = catch_up::give(&self.network.store, &self.network.health, &mut connection) => {
+            vote = catch_up::give(&self.network.archive.store, &self.network.health, &mut connection) => {
                 Ok(SnapshotResponse::new(vote.map_err(unreachable)?))
             }
         }
@@ -176,14 +187,23 @@ impl RaftNetworkV2<Types> for Peer {
 /// The newest entry that a follower has yet to acknowledge, and since when it has been silent.
 type Awaited = Mutex<Option<(Option<LogId>, Instant)>>;
 
-/// Gives up on a silent follower, since Raft keeps every entry that is on its way to one.
+/// Gives up on a silent or slow follower, since Raft keeps every entry that is on its way to one.
 async fn next_answer(
     incoming: &mut Incoming,
     awaited: &Awaited,
+    archive: &Archive,
 ) -> Result<Option<StreamAppendResult<Types>>, LogError> {
     loop {
-        if let Ok(answer) = timeout(TUNING.embedded.heartbeat, incoming.receive()).await {
+        if let Ok(answer) = timeout(
+            TUNING.embedded.heartbeat,
+            incoming.receive::<Option<StreamAppendResult<Types>>>(),
+        )
+        .await
+        {
             if let Ok(Some(Ok(acknowledged))) = &answer {
+                if archive.has_outrun(acknowledged.next_index()) {
+                    return Err(LogError::unavailable("the follower is too far behind"));
+                }
                 let mut awaited = awaited.lock();
                 let newest =
                     awaited.map(|(newest, _)| newest).filter(|newest| newest > acknowledged);

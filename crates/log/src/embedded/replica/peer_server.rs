@@ -11,6 +11,7 @@ use super::catch_up::{self, Step};
 use super::command::Types;
 use super::guard::are_different_logs;
 use super::peers::{Hello, PeerRequest, Refusal};
+use super::room::Room;
 use super::{Raft, Replica};
 use crate::LogError;
 use crate::embedded::wire::{self, Connection};
@@ -39,6 +40,11 @@ impl Replica {
                     outgoing.send(&(self.standing(), self.peers.seats())).await?
                 }
                 PeerRequest::Erased => outgoing.send(&self.erased_before()).await?,
+                PeerRequest::Room => outgoing.send(&Room::of(&self.store().folder).await).await?,
+                PeerRequest::Seen => {
+                    let seen = self.archive.ledger.lock().seen();
+                    outgoing.send(&raft.map(|_| seen)?).await?
+                }
                 PeerRequest::IsWanted => outgoing.send(&self.is_wanted()).await?,
                 PeerRequest::Canvass(last) => {
                     outgoing.send(&(raft.is_ok() && self.would_vote_for(last).await)).await?

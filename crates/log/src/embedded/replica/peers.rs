@@ -16,11 +16,11 @@ use super::command::{LogId, Types, Vote};
 use super::guard::are_different_logs;
 use super::ledger::Summary;
 use super::seats::{REPLICAS, Seat, Seats};
+use super::succession::note_former_address;
+use crate::LogError;
 use crate::embedded::folder::{self, Identity};
-use crate::embedded::leader_watch::{self, Report};
 use crate::embedded::wire::{self, Connection, Request, within};
 use crate::tuning::TUNING;
-use crate::{LogError, ReplicaState};
 use epochwright_link::Links;
 
 /// Opens a connection between replicas. It is answered with a [`Refusal`], or with none.
@@ -68,11 +68,15 @@ pub(super) enum PeerRequest {
     Appends,
     /// The steps of [catching up](super::catch_up) follow.
     Snapshot(Vote, Summary),
+    /// Answered with the [room](super::room) on the disk.
+    Room,
+    /// Answered with what the peer knows to be [committed](super::commits).
+    Seen,
 }
 
 pub(super) struct Peers {
     pub(super) own: usize,
-    links: Links,
+    pub(super) links: Links,
     archive: Arc<Archive>,
     /// Each token ends the connections with a seat's holder, once it is replaced.
     seats: Mutex<(Seats, [CancellationToken; REPLICAS])>,
@@ -125,6 +129,8 @@ impl Peers {
             for (replica, (old, new)) in seats.held.iter().zip(&changed.held).enumerate() {
                 if old.address != new.address {
                     tracing::info!(replica, address = new.address, "a replica has a new address");
+                    // A full disk must not keep a replacement out.
+                    note_former_address(&self.archive.store.folder, &old.address).ok();
                 }
                 if old != new {
                     std::mem::take(&mut tokens[replica]).cancel();
@@ -157,14 +163,6 @@ impl Peers {
             }
             _ => Ok(tokens[hello.from].clone()),
         }
-    }
-
-    /// A replacement never displaces a replica that works, as one started by mistake would.
-    pub(super) async fn is_at_work(&self, holder: &Seat) -> bool {
-        let report =
-            leader_watch::ask::<Report>(&self.links, &holder.address, Request::Watch).await;
-        report
-            .is_ok_and(|report| report.number == self.own && report.state != ReplicaState::Waiting)
     }
 
     pub(super) async fn dial(&self, to: usize) -> Result<Connection, Refusal> {

@@ -1,7 +1,7 @@
 //! The folder `rebuilding`, which exists from when a replica has lost its data until it has caught up.
 //!
 //! It keeps a damaged replica from passing for a new one, so that three of them never found a new log.
-//! It also holds the damaged files, in case they turn out to be the last copy.
+//! It also holds the damaged files, in case they turn out to be the last copy, while there is room.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -34,6 +34,11 @@ pub(super) fn set_aside(dir: &Path) -> io::Result<()> {
     }
     sync_parent(&place.join(NAME))?;
     place.ancestors().take(2).try_for_each(sync_parent)
+}
+
+/// Deletes the damaged files. The rebuilding is still under way.
+pub(super) fn discard(dir: &Path) -> io::Result<()> {
+    fs::read_dir(dir.join(NAME))?.try_for_each(|entry| fs::remove_dir_all(entry?.path()))
 }
 
 pub(super) fn finish(dir: &Path) -> io::Result<()> {

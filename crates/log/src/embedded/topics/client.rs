@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::TopicRequest;
+use super::{Replicas, TopicRequest};
 use crate::embedded::client::{ask, erase};
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
@@ -47,6 +47,15 @@ impl Topics for TopicClient {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
+        self.publish_fenced(topic, messages, Offset::MAX).await
+    }
+
+    async fn publish_fenced(
+        &self,
+        topic: &str,
+        messages: &[Message],
+        read: Offset,
+    ) -> Result<Vec<Offset>, LogError> {
         let idle = self.idle.lock().remove(topic).filter(|(incoming, ..)| !incoming.has_ended());
         let exchange = async {
             let request = self.request(TopicRequest::Publish(topic.into()));
@@ -54,7 +63,9 @@ impl Topics for TopicClient {
                 Some((incoming, outgoing, _)) => (incoming, outgoing),
                 None => wire::dial(&self.server, &request).await?.0,
             };
-            outgoing.send(&Vec::from_iter(messages.iter().map(|message| &message.value))).await?;
+            let records = Vec::from_iter(messages.iter().map(|message| &message.value));
+            outgoing.send(&read).await?;
+            outgoing.send(&records).await?;
             let end = incoming.answer().await?;
             let mut idle = self.idle.lock();
             idle.retain(|_, (.., used)| used.elapsed() < TUNING.embedded.idle_publisher);
@@ -102,6 +113,10 @@ impl Topics for TopicClient {
         Ok(vec![(first, ask(&self.server, &request).await?)])
     }
 
+    async fn accept_gaps(&self, topic: &str) -> Result<u64, LogError> {
+        ask(&self.server, &self.request(TopicRequest::AcceptGaps(topic.into()))).await
+    }
+
     async fn retention(&self, _: &str) -> Result<Option<Duration>, LogError> {
         ask(&self.server, &self.request(TopicRequest::Retention)).await.map(Some)
     }
@@ -115,7 +130,7 @@ impl Topics for TopicClient {
     }
 
     async fn await_erasure(&self, _: &str) -> Result<(), LogError> {
-        erase(&self.server, self.identity).await
+        erase(&self.server, self.identity, Replicas::Answering).await
     }
 }
 

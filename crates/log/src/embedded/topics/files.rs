@@ -1,4 +1,8 @@
 //! The files of a folder's topics: opening them when they are needed, and closing them.
+//!
+//! Opening a topic repairs its files, so it must not overlap with another opening or with a writer. Any
+//! caller may stop waiting. So the thread that opens a topic owns the slot's lock, and the slot
+//! remembers a writer that has not ended yet.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -7,14 +11,15 @@ use std::time::Duration;
 use std::{fs, io};
 
 use parking_lot::Mutex;
+use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::embedded::end_note::EndNote;
-use crate::embedded::folder::{self, Folder};
+use crate::embedded::folder::{self, Folder, Kind};
 use crate::embedded::log_path::LogPath;
-use crate::embedded::segment::Segment;
-use crate::embedded::stream_files::StreamFiles;
+use crate::embedded::segment::{Gaps, Segment};
+use crate::embedded::stream_files::{Confirmed, StreamFiles};
 use crate::embedded::wire::Bounds;
 use crate::embedded::writer::Writer;
 use crate::tuning::TUNING;
@@ -24,19 +29,32 @@ pub(in crate::embedded) struct TopicFiles {
     folder: Arc<Folder>,
     slots: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Slot>>>>,
     retention: Duration,
+    kind: Kind,
 }
 
 #[derive(Default)]
-struct Slot {
+pub(super) struct Slot {
     writer: Option<Arc<Writer>>,
+    /// Its sender is dropped when the last writer has finished its last write.
+    closing: Option<watch::Receiver<Confirmed>>,
     /// The bounds of a topic that has been closed, so that asking for them does not open it.
     closed_with: Option<Bounds>,
     was_used: bool,
 }
 
+impl Slot {
+    async fn finish_closing(&mut self) {
+        if let Some(confirmed) = &mut self.closing {
+            while confirmed.changed().await.is_ok() {}
+            self.closed_with = Some(confirmed.borrow().bounds());
+            self.closing = None;
+        }
+    }
+}
+
 impl TopicFiles {
-    pub(in crate::embedded) fn new(folder: Arc<Folder>, retention: Duration) -> Self {
-        Self { folder, slots: Mutex::default(), retention }
+    pub(in crate::embedded) fn new(folder: Arc<Folder>, retention: Duration, kind: Kind) -> Self {
+        Self { folder, slots: Mutex::default(), retention, kind }
     }
 
     pub(in crate::embedded) async fn incarnation(
@@ -84,9 +102,10 @@ impl TopicFiles {
         if !self.path(topic).try_exists().map_err(LogError::unavailable)? {
             return Ok(None);
         }
-        Ok(Some(match &mut *self.slot(topic).lock().await {
-            Slot { closed_with: Some(bounds), .. } => bounds.clone(),
-            slot => self.writer(topic, slot).await?.bounds(),
+        let slot = self.slot(topic).lock_owned().await;
+        Ok(Some(match slot.closed_with.clone() {
+            Some(bounds) => bounds,
+            None => self.writer(topic, slot).await?.bounds(),
         }))
     }
 
@@ -96,12 +115,9 @@ impl TopicFiles {
         let mut slot = slot.lock().await;
         let was_used = std::mem::take(&mut slot.was_used);
         if let Some(writer) = slot.writer.take_if(|it| !was_used && Arc::strong_count(it) == 1) {
-            let mut confirmed = writer.confirmed.clone();
-            drop(writer);
-            // The topic must not be opened again before its last write has finished.
-            while confirmed.changed().await.is_ok() {}
-            slot.closed_with = Some(confirmed.borrow().bounds());
+            slot.closing = Some(writer.confirmed.clone());
         }
+        slot.finish_closing().await;
     }
 
     pub(in crate::embedded) fn names(&self) -> io::Result<Vec<String>> {
@@ -112,27 +128,31 @@ impl TopicFiles {
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn path(&self, topic: &str) -> LogPath {
+    pub(super) fn path(&self, topic: &str) -> LogPath {
         self.folder.topics().child(topic)
     }
 
-    fn slot(&self, topic: &str) -> Arc<tokio::sync::Mutex<Slot>> {
+    pub(super) fn slot(&self, topic: &str) -> Arc<tokio::sync::Mutex<Slot>> {
         self.slots.lock().entry(topic.into()).or_default().clone()
     }
 
     /// Opens the topic for a client, and creates it if it is new.
     pub(in crate::embedded) async fn open(&self, topic: &str) -> Result<Arc<Writer>, LogError> {
-        let slot = self.slot(topic);
-        let mut slot = slot.lock().await;
+        let mut slot = self.slot(topic).lock_owned().await;
         slot.was_used = true;
-        self.writer(topic, &mut slot).await
+        self.writer(topic, slot).await
     }
 
-    async fn writer(&self, topic: &str, slot: &mut Slot) -> Result<Arc<Writer>, LogError> {
+    async fn writer(
+        &self,
+        topic: &str,
+        mut slot: OwnedMutexGuard<Slot>,
+    ) -> Result<Arc<Writer>, LogError> {
         if let Some(writer) = &slot.writer {
             return Ok(writer.clone());
         }
-        let (path, folder) = (self.path(topic), self.folder.clone());
+        slot.finish_closing().await;
+        let (path, folder, kind) = (self.path(topic), self.folder.clone(), self.kind);
         let (name, end_note) = (format!("topic-{topic}"), folder.topic_ends().child(topic));
         let start = move || {
             // This comes first, so that no crash leaves a new stream with an old number.
@@ -143,13 +163,18 @@ impl TopicFiles {
             }
             StreamFiles::create(&path)?;
             path.ancestors().take(2).try_for_each(folder::sync_parent)?;
-            let files = StreamFiles::recover(path)?.with_end_note(end_note)?;
-            Writer::start(folder, name, files)
+            let gaps = match kind {
+                Kind::Lone => Gaps::Kept(EndNote::read(&end_note)?),
+                // It gets lost records back from the others.
+                Kind::Replica => Gaps::Refused,
+            };
+            let files = StreamFiles::recover_with(path, gaps)?.with_end_note(end_note)?;
+            let writer = Writer::start(folder, name, files)?;
+            slot.closed_with = None;
+            Ok(slot.writer.insert(writer).clone())
         };
         let opened = spawn_blocking(start).await.map_err(LogError::unavailable)?;
-        let writer = opened.map_err(folder::to_log_error)?;
-        slot.closed_with = None;
-        Ok(slot.writer.insert(writer).clone())
+        opened.map_err(folder::to_log_error)
     }
 }
 
@@ -160,8 +185,9 @@ fn name_incarnation(topic: &LogPath) -> io::Result<()> {
     if StreamFiles::exists(topic)? && file.try_exists()? {
         // An error of the disk may pass, and is no reason to give up the number.
         fs::read(&file)?;
-        if folder::load::<u64>(&file).is_ok() {
-            return Ok(());
+        match folder::load::<u64>(&file) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+            loaded => return loaded.map(drop),
         }
     }
     folder::save(&file, &rand::random::<u64>())

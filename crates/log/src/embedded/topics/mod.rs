@@ -6,6 +6,9 @@
 
 mod client;
 mod files;
+mod gaps;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +17,19 @@ pub(super) use files::TopicFiles;
 
 use crate::Offset;
 
+/// The replicas for which an erasure waits.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Replicas {
+    Answering,
+    All,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum TopicRequest {
     /// Answered with a list of strings.
     Names,
-    /// Any number of lists of records follow. Each is answered with the offset after it.
+    /// Any number of lists of records follow, each after how far its sender has read the control log.
+    /// Each is answered with the offset after it.
     Publish(String),
     /// Answered with batches of frames, for ever.
     Read(String, Offset),
@@ -31,7 +42,9 @@ pub(super) enum TopicRequest {
     /// Answered with a duration, which is the same for all topics.
     Retention,
     /// Answered with `()`, once all trimmed records are off the disks.
-    Erase,
+    Erase(Replicas),
     /// Answered with the digest of the record at this offset, if an earlier release dropped it last.
     LastDropped(String, Offset),
+    /// Answered with the number of lost events that it has given up.
+    AcceptGaps(String),
 }

@@ -12,6 +12,7 @@ pub(super) mod partitions;
 mod publisher;
 mod reader;
 pub(super) mod requests;
+mod tails;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,7 @@ pub(super) struct KafkaTopics {
     /// All topics share them, one at a time, since each has threads and connections.
     idle: Mutex<Vec<(Publisher, Instant)>>,
     turns: Semaphore,
+    tails: tails::Tails,
     /// The cluster's time, and when it was told.
     time: Mutex<Option<(Duration, Instant)>>,
 }
@@ -60,6 +62,7 @@ impl KafkaTopics {
             in_use: Mutex::default(),
             idle: Mutex::default(),
             turns: Semaphore::new(TUNING.kafka.publishers),
+            tails: tails::Tails::default(),
             time: Mutex::default(),
         }
     }
@@ -151,7 +154,7 @@ impl Topics for KafkaTopics {
         topic: &str,
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
-        reader::start(&self.brokers, self.kafka_name(topic), from.to_vec(), Purpose::Follow)
+        self.tails.follow(&self.brokers, self.kafka_name(topic), from.to_vec())
     }
 
     fn peek(
@@ -159,7 +162,7 @@ impl Topics for KafkaTopics {
         topic: &str,
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
-        reader::start(&self.brokers, self.kafka_name(topic), from.to_vec(), Purpose::Peek)
+        reader::start(&self.brokers, self.kafka_name(topic), from.to_vec(), Purpose::Peek).batches
     }
 
     async fn first_starts(

@@ -1,10 +1,12 @@
 //! Follows all partitions of a topic, with a consumer and a thread of its own.
 //!
-//! A gateway has hundreds of these. A consumer holds whatever it has fetched, uncompressed, so it
+//! A gateway may have hundreds of these. A consumer holds whatever it has fetched, uncompressed, so it
 //! fetches little at a time, is closed while its reader does not read, and takes `turns` with the
 //! others while it is behind.
 
 use std::ffi::CString;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::thread;
 use std::time::Duration;
@@ -34,17 +36,25 @@ pub(super) enum Purpose {
     Peek,
 }
 
+pub(super) struct Fetched {
+    pub(super) batches: BoxStream<'static, Result<TopicRecords, LogError>>,
+    /// Whether the newest batch reached the end of every partition.
+    pub(super) is_at_end: Arc<AtomicBool>,
+}
+
 pub(super) fn start(
     brokers: &Brokers,
     topic: String,
     next: Vec<Offset>,
     purpose: Purpose,
-) -> BoxStream<'static, Result<TopicRecords, LogError>> {
+) -> Fetched {
     let ((batches, mut receiver), (take, taken)) = (mpsc::channel(1), channel());
     let (brokers, choice) = (brokers.clone(), ReplicaChoice::default());
-    Fetcher { brokers, choice, topic, next, purpose, batches, taken }.spawn(None);
+    let is_at_end = Arc::<AtomicBool>::default();
+    Fetcher { brokers, choice, topic, next, purpose, batches, taken, is_at_end: is_at_end.clone() }
+        .spawn(None);
     let batches = stream::poll_fn(move |context| receiver.poll_recv(context));
-    batches.inspect(move |_| _ = take.send(())).boxed()
+    Fetched { batches: batches.inspect(move |_| _ = take.send(())).boxed(), is_at_end }
 }
 
 struct Fetcher {
@@ -56,6 +66,7 @@ struct Fetcher {
     batches: mpsc::Sender<Result<TopicRecords, LogError>>,
     /// It gets a message for each batch that the reader has taken.
     taken: Receiver<()>,
+    is_at_end: Arc<AtomicBool>,
 }
 
 /// Why a consumer was closed.
@@ -103,7 +114,7 @@ impl Fetcher {
 
     /// Delivers batches with one consumer.
     fn follow(&mut self, is_new: bool) -> Result<Closed, LogError> {
-        let Self { brokers, choice, topic, next, purpose, batches, taken } = self;
+        let Self { brokers, choice, topic, next, purpose, batches, taken, is_at_end } = self;
         let config = choice.apply(&settings::event_consumer(brokers, next.len()));
         let consumer = connect(&config, topic)?;
         let mut turn = None;
@@ -118,7 +129,10 @@ impl Fetcher {
         // What was gathered before an error is fetched again.
         let mut gathered = next.clone();
         loop {
-            let _ = batches.blocking_send(Ok(gather(&consumer, topic, &mut gathered)?));
+            let records = gather(&consumer, topic, &mut gathered)?;
+            let ends = fetched_ends(&consumer, topic, next.len());
+            is_at_end.store(ends.into_iter().eq(gathered.iter().copied().map(Some)), Relaxed);
+            let _ = batches.blocking_send(Ok(records));
             next.copy_from_slice(&gathered);
             let pause = turn.as_ref().map_or(TUNING.kafka.slow_topic_reader, Turn::max_pause);
             let ends = || fetched_ends(&consumer, topic, next.len());

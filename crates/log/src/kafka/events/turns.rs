@@ -19,6 +19,9 @@ static PLACES: Semaphore = Semaphore::const_new(TUNING.kafka.max_readers_behind)
 /// Readers that have had a turn wait here first, so that few of them are ahead of a new one.
 static RETURNING: Semaphore = Semaphore::const_new(TUNING.kafka.max_readers_behind);
 static WAITING: AtomicUsize = AtomicUsize::new(0);
+/// Held by each test that uses the places, since one of them counts them.
+#[cfg(test)]
+pub(super) static TESTED: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 /// Where each partition ends, if that is known.
 pub(super) type Ends = Vec<Option<Offset>>;
@@ -117,6 +120,7 @@ mod tests {
         };
         while publish().await.is_err() {}
 
+        let _places = TESTED.lock().await;
         let places = TUNING.kafka.max_readers_behind;
         let all = PLACES.acquire_many(places as u32).await.unwrap();
         let mut batches = KafkaTopics::new(brokers, "test", "").peek("a", &[0]);

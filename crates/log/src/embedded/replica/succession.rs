@@ -1,0 +1,99 @@
+//! When a process may claim a [seat](super::seats) from its holder.
+//!
+//! A claim makes the holder's disk worthless, so it is made only if the others can make up for that. A
+//! replaced machine that returns with an empty disk looks like a replacement. So the peers remember former
+//! addresses, and a process at one of those leaves the seat to its holder for good once it has met it.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use anyhow::{anyhow, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use super::guard::{self, Standing};
+use super::joining::TOO_MANY_LOST;
+use super::seats::{REPLICAS, Seat};
+use crate::embedded::folder::{self, Folder};
+use crate::embedded::leader_watch::{self, Report};
+use crate::embedded::wire::Request;
+use crate::tuning::TUNING;
+use crate::{LogError, ReplicaState};
+
+const FORMER_ADDRESSES: &str = "former-addresses";
+const REPLACED: &str = "replaced";
+
+/// What a replica tells a process that has no seat yet.
+#[derive(Serialize, Deserialize)]
+pub(in crate::embedded) struct Survey {
+    standing: Standing,
+    seats: [Seat; REPLICAS],
+    former_addresses: BTreeSet<String>,
+}
+
+fn former_addresses(folder: &Folder) -> BTreeSet<String> {
+    folder::load(&folder.file(FORMER_ADDRESSES)).unwrap_or_default()
+}
+
+pub(super) fn note_former_address(folder: &Folder, address: &str) -> io::Result<()> {
+    let mut addresses = former_addresses(folder);
+    addresses.insert(address.into());
+    folder::save(&folder.file(FORMER_ADDRESSES), &addresses)
+}
+
+impl Replica {
+    pub(in crate::embedded) fn survey(&self) -> Survey {
+        let former_addresses = former_addresses(&self.store().folder);
+        Survey { standing: self.standing(), seats: self.peers.seats(), former_addresses }
+    }
+
+    /// Whether to claim this replica's seat from the `holder` that `peer` knows.
+    pub(super) async fn may_succeed(
+        &self,
+        holder: &Seat,
+        peer: usize,
+        third: usize,
+    ) -> anyhow::Result<bool> {
+        let (seats, own) = (self.peers.seats(), self.peers.own);
+        let address = &seats[own].address;
+        if holder.address == *address {
+            return Ok(self
+                .report_of(holder, own)
+                .await
+                .is_none_or(|it| it.state == ReplicaState::Waiting));
+        }
+        let replaced = self.store().folder.file(REPLACED);
+        if !self.standing().is_empty() || replaced.try_exists()? {
+            return Ok(false);
+        }
+        let is_held = (self.report_of(holder, own).await)
+            .is_some_and(|it| it.state != ReplicaState::Waiting || it.entries > 1);
+        let one = self.survey_at(&seats[peer]).await?;
+        let other = self.survey_at(&one.seats[third]).await?;
+        if [&one, &other].iter().any(|it| it.former_addresses.contains(address)) {
+            if is_held {
+                folder::save(&replaced, holder)?;
+            }
+            ensure!(
+                self.opened.elapsed() >= TUNING.replica.return_delay,
+                "this address was replaced by {}, which may only be restarting",
+                holder.address
+            );
+        }
+        let peers = [one.standing, other.standing];
+        if !is_held {
+            guard::admit(self.standing(), peers, peers).map_err(|_| anyhow!(TOO_MANY_LOST))?;
+        }
+        Ok(!is_held)
+    }
+
+    pub(super) async fn report_of(&self, holder: &Seat, number: usize) -> Option<Report> {
+        let report =
+            leader_watch::ask::<Report>(&self.peers.links, &holder.address, Request::Watch);
+        report.await.ok().filter(|report| report.number == number)
+    }
+
+    async fn survey_at(&self, seat: &Seat) -> Result<Survey, LogError> {
+        leader_watch::ask(&self.peers.links, &seat.address, Request::Survey).await
+    }
+}
