@@ -6,11 +6,13 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use epochwright_cluster::Checkpoint;
+use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Changes, PartitionId, SchemaCheck, Unreadable};
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::detour::Detour;
+use crate::manifest::Manifest;
 use crate::segment::Segment;
 use crate::slice::Slice;
 use crate::{Error, Snapshots, Spawner};
@@ -27,8 +29,27 @@ impl Snapshots {
         check: &Check,
     ) -> Result<(), Error> {
         let manifest = self.inherit(checkpoint, partitions).await?;
-        let stacks = manifest.stacks().filter(|(id, _)| SchemaCheck::KINDS.contains(&id.kind));
-        self.check_stacks(stacks.map(|(_, stack)| stack).collect(), check).await
+        let is_checked = |kind| SchemaCheck::KINDS.contains(&kind);
+        self.check_kinds(&checkpoint.view, manifest, is_checked, check).await
+    }
+
+    /// After damage, `check` may see an entry again.
+    pub(crate) async fn check_kinds(
+        &self,
+        view: &View,
+        manifest: Manifest,
+        is_checked: fn(u8) -> bool,
+        check: &Check,
+    ) -> Result<(), Error> {
+        let mut detour = Detour::new(self, view, manifest);
+        loop {
+            let stacks = detour.manifest.stacks().filter(|(id, _)| is_checked(id.kind));
+            let stacks = stacks.map(|(_, stack)| stack).collect();
+            match detour.snapshots.check_stacks(stacks, check).await {
+                Ok(()) => return Ok(()),
+                Err(error) => detour.avoid(error, &|_| true).await?,
+            }
+        }
     }
 
     /// Checks what a partition's next checkpoint would store. It does not use the store.
@@ -50,11 +71,7 @@ impl Snapshots {
         self.spawner.run(checking).await
     }
 
-    pub(crate) async fn check_stacks(
-        &self,
-        stacks: Vec<&[Segment]>,
-        check: &Check,
-    ) -> Result<(), Error> {
+    async fn check_stacks(&self, stacks: Vec<&[Segment]>, check: &Check) -> Result<(), Error> {
         let batches = stream::iter(self.batches(stacks, self.tuning.slice_bytes).await?);
         let mut batches =
             pin!(batches.map(|batch| self.fill(batch)).buffered(self.tuning.batches_ahead));

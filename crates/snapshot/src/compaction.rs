@@ -49,9 +49,7 @@ impl Writer {
     pub fn compaction(&self) -> Option<Compaction> {
         let state = &mut *self.state.lock();
         let (compaction_kind, mut tasks) = state.policy.plan(&state.manifest)?;
-        let job = state.manifest.jobs_begun;
-        state.manifest.jobs_begun += 1;
-        state.manifest.jobs_open.insert(job);
+        let job = state.manifest.begin_job();
 
         let large = tasks.iter().filter(|task| task.stack.kind == kind::FIELD).map(Task::bytes);
         let mostly_copies = 2 * large.sum::<u64>() > tasks.iter().map(Task::bytes).sum();
@@ -276,6 +274,9 @@ async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task
         writer.snapshots.value_indexes(writer.secret, &segments).await?.into_iter();
     for task in garbage_counts {
         let stack = Vec::from_iter(value_indexes.by_ref().take(task.inputs.len()));
+        if let Some(damage) = stack.iter().find_map(|it| it.damage.clone()) {
+            return Err(damage);
+        }
         let live = writer.snapshots.spawner.run(move || live_bytes(&stack)).await;
         if writer.state.lock().policy.record_garbage(&task, live) {
             tasks.push(task);

@@ -54,6 +54,11 @@ pub(crate) fn compress(bytes: &mut Vec<u8>, start: usize) {
     }
 }
 
+/// The entries of a body that is not compressed.
+pub(crate) fn uncompressed(body: &[u8]) -> Option<&[u8]> {
+    body.strip_prefix(&[PLAIN])
+}
+
 pub(crate) fn decode(body: &[u8]) -> Result<Cow<'_, [u8]>, &'static str> {
     match body {
         [PLAIN, entries @ ..] => Ok(entries.into()),

@@ -4,6 +4,8 @@ use std::fmt::Display;
 
 use epochwright_engine::{Secret, Unreadable};
 
+use crate::name::ObjectName;
+
 /// A reader that has fallen behind can also find an object missing, because clean-up has correctly
 /// deleted it. A missing object means data loss only if the reader's view is still the newest.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +44,14 @@ impl Error {
 
     pub fn unavailable(reason: impl Display) -> Self {
         Self::Unavailable { reason: reason.to_string() }
+    }
+
+    /// The object that is missing or damaged.
+    pub(crate) fn object(&self) -> Option<ObjectName> {
+        match self {
+            Self::Missing { object } | Self::Corrupt { object, .. } => ObjectName::parse(object),
+            _ => None,
+        }
     }
 
     pub(crate) fn corrupt(object: impl Display, problem: impl Display) -> Self {

@@ -58,21 +58,49 @@ impl Snapshots {
         Ok(extents.iter().map(cut).collect())
     }
 
+    /// Like [`fetch_across`](Self::fetch_across), but damage fails only the extents that it touches.
+    /// The outer error is transient.
+    pub(crate) async fn fetch_each(
+        &self,
+        extents: &[Extent],
+        widest_gap: u64,
+    ) -> Result<Vec<Result<Bytes, Error>>, Error> {
+        match self.fetch_across(extents, widest_gap).await {
+            Err(error) if !error.is_transient() => {}
+            fetched => return Ok(fetched?.into_iter().map(Ok).collect()),
+        }
+        let requests = stream::iter(extents.to_vec()).map(|extent| async move {
+            match self.get(extent).await {
+                Err(error) if error.is_transient() => Err(error),
+                read => Ok(read),
+            }
+        });
+        requests.buffered(self.tuning.parallel_requests).try_collect().await
+    }
+
     /// Reads whole blocks, and repairs them if need be. What is beyond repair is returned as it is,
     /// because the caller may not need that block.
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes, Error> {
-        let part = Part::Range(extent.offset..extent.end());
-        let mut bytes = self.store.get(&extent.object.to_string(), part).await?;
-        if !extent.is_intact(&bytes) {
-            self.suspects.lock().insert(extent.object);
-            if let Some(parity) = self.parity(extent.object).await? {
-                bytes = self.read_repaired(&parity, extent.offset..extent.end()).await?.into();
-            }
-        }
+        let bytes = self.get_what_is_left(extent).await?;
         if bytes.len() as u64 != extent.bytes {
             return Err(Error::corrupt(extent.object, "it is truncated"));
         }
         Ok(bytes)
+    }
+
+    /// Like [`get`](Self::get), but a truncated object gives fewer bytes.
+    pub(crate) async fn get_what_is_left(&self, extent: Extent) -> Result<Bytes, Error> {
+        let part = Part::Range(extent.offset..extent.end());
+        let read = self.store.get(&extent.object.to_string(), part).await;
+        if read.as_ref().map_or_else(Error::is_transient, |bytes| extent.is_intact(bytes)) {
+            return read;
+        }
+        self.suspects.lock().insert(extent.object);
+        let bytes = read?;
+        Ok(match self.parity(extent.object).await? {
+            Some(parity) => self.read_repaired(&parity, extent.offset..extent.end()).await?.into(),
+            None => bytes,
+        })
     }
 }
 

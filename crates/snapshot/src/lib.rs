@@ -26,6 +26,8 @@
 //! - Every byte that is used has passed a checksum that also covers its object's name and its
 //!   offset. A missing or corrupt object is an error, never an empty partition. A read first tries
 //!   to repair damage with the object's `parity`, and each worker's `scrub` looks for it.
+//! - Damage fails only a read that needs what was lost. Once nothing needs that, the object is
+//!   replaced (`mend`).
 //!
 //! Clocks, threads, retries and pacing are left to the caller, so that a simulator can run this
 //! crate on one thread. Only the `backend` module, which opens real stores, needs tokio.
@@ -39,6 +41,7 @@ mod claim;
 mod clean;
 mod compaction;
 mod compression;
+mod detour;
 mod error;
 mod expiry;
 mod fetch;
@@ -46,6 +49,7 @@ mod insistent;
 mod load;
 mod manifest;
 mod memory;
+mod mend;
 mod merge;
 mod name;
 mod parity;
@@ -73,7 +77,9 @@ use epochwright_cluster::Checkpoint;
 use parking_lot::Mutex;
 
 pub use audit::{StoredEntry, decode_object};
-pub use backend::{OpenError, StoreAddress, TokioSpawner, open, remove_old_versions};
+pub use backend::{
+    OpenError, StoreAddress, TokioSpawner, open, open_with_patience, remove_old_versions,
+};
 pub use check::Check;
 pub use clean::Cleaned;
 pub use compaction::Compaction;
@@ -100,11 +106,13 @@ pub struct Snapshots {
     value_indexes: value_index::ValueIndexes,
     /// The objects in which a read has met damage, and which a [`Scrub`] checks first.
     suspects: Arc<Mutex<BTreeSet<name::ObjectName>>>,
+    scrub_queue: Arc<Mutex<scrub::Queue>>,
 }
 
 impl Snapshots {
     pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
-        Self { store, spawner, tuning, value_indexes: Default::default(), suspects: Arc::default() }
+        let (value_indexes, suspects, scrub_queue) = Default::default();
+        Self { store, spawner, tuning, value_indexes, suspects, scrub_queue }
     }
 
     /// The same snapshots, through a wrapper around their store.

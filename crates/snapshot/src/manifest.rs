@@ -82,6 +82,18 @@ impl Manifest {
         self.stacks().flat_map(|(_, stack)| stack)
     }
 
+    /// The stacks that have a segment in one of `objects`.
+    pub(crate) fn stacks_in(&self, objects: &BTreeSet<ObjectName>) -> Vec<StackId> {
+        let is_hit = |stack: &[Segment]| stack.iter().any(|it| objects.contains(&it.object));
+        self.stacks().filter(|(_, stack)| is_hit(stack)).map(|(id, _)| id).collect()
+    }
+
+    pub(crate) fn begin_job(&mut self) -> JobNumber {
+        self.jobs_open.insert(self.jobs_begun);
+        self.jobs_begun += 1;
+        self.jobs_begun - 1
+    }
+
     pub(crate) fn stack_mut(&mut self, id: StackId) -> &mut Vec<Segment> {
         let stacks = self.partitions.get_mut(&id.partition).expect("the writer owns the partition");
         stacks.entry(id.kind).or_default()

@@ -10,8 +10,8 @@
 //! pages of a stripe can be repaired. A page has 512 to 4,096 bytes, so that covers 4 KiB in a row.
 //!
 //! The parity lies between the segments, which are read from the start, and the manifest, which is
-//! read from the end. So only a read that has met damage looks at it, and an object may lack it. Such
-//! a read searches backwards for either table, because the footer may be what is damaged.
+//! read from the end. So only the scrub and a read that has met damage look at it, and an object may lack it.
+//! Such a read searches backwards for either table, because the footer may be what is damaged.
 //!
 //! No answer depends on the parity: repaired bytes must still pass the checksums of their blocks.
 
@@ -135,6 +135,17 @@ impl Parity {
             fits.then_some(Self { name, layout, checksums })
         })
     }
+
+    /// Whether `stored`, which is all of the parity, has both tables and every recovery page.
+    fn is_intact(&self, stored: &[u8]) -> bool {
+        let (table, rest) = stored.split_at(self.layout.table_bytes());
+        let Some(recovery) = rest.strip_suffix(MARK).and_then(|it| it.strip_suffix(table)) else {
+            return false;
+        };
+        let stripes = self.checksums.chunks(STRIPE_PAGES + RECOVERY_PAGES);
+        let expected = stripes.flat_map(|stripe| &stripe[stripe.len() - RECOVERY_PAGES..]);
+        recovery.chunks(self.layout.page_bytes()).map(checksum).eq(expected.copied())
+    }
 }
 
 /// Repairs a stripe's `pages` if it can. They are padded to whole pages, and so is `recovery`.
@@ -166,6 +177,27 @@ impl Snapshots {
             }
             bytes = (8 * bytes).min(self.tuning.slice_bytes);
         }
+    }
+
+    /// Reads an object's parity, and returns its size unless it is damaged.
+    pub(crate) async fn intact_parity(
+        &self,
+        name: ObjectName,
+        Contents { bytes: segment_bytes, .. }: Contents,
+    ) -> Result<Option<u64>, Error> {
+        let read = async |bytes: usize| {
+            let part = Part::Range(segment_bytes..segment_bytes + bytes as u64);
+            self.store.get(&name.to_string(), part).await
+        };
+        let guess = Layout { segment_bytes, manifest_bytes: 0 }.parity_bytes();
+        let mut stored = read(guess + self.tuning.small_bytes() as usize).await?;
+        let Some(parity) = Parity::find(name, &stored) else { return Ok(None) };
+        let bytes = parity.layout.parity_bytes();
+        if stored.len() < bytes {
+            stored = read(bytes).await?;
+        }
+        let check = move || stored.get(..bytes).is_some_and(|stored| parity.is_intact(stored));
+        Ok(self.spawner.run(check).await.then_some(bytes as u64))
     }
 
     /// Reads a range of an object's data, and repairs what can be repaired. The result is unchecked.

@@ -18,10 +18,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{Epoch, kind};
+use epochwright_engine::Epoch;
 
 use crate::name::ObjectName;
-use crate::segment::Segment;
 use crate::{Check, Error, Snapshots, Writer};
 
 impl Writer {
@@ -59,21 +58,12 @@ impl Snapshots {
     }
 
     /// Reads the segments of each worker that has yet to finish a purge through `epoch`, and fails if one
-    /// is damaged. Even a clean one can stop the purge, since a compaction merges several stacks at once.
+    /// has lost something that is still needed.
     pub async fn check_unpurged(&self, checkpoint: &Checkpoint, epoch: Epoch) -> Result<(), Error> {
-        let is_unpurged = |stack: &&[Segment]| stack.iter().any(|it| it.clean_through < epoch);
         let accept_all: Check = Arc::new(|_, _| Ok(()));
-        for manifest in self.all_manifests(checkpoint).await?.values() {
-            let (unpurged, clean): (Vec<_>, _) =
-                manifest.stacks().map(|(_, stack)| stack).partition(is_unpurged);
-            if unpurged.is_empty() {
-                continue;
-            }
-            self.check_stacks(unpurged, &accept_all).await?;
-            self.check_stacks(clean, &accept_all).await?;
-            for (_, stack) in manifest.stacks().filter(|(id, _)| id.kind == kind::FIELD) {
-                self.value_indexes(checkpoint.view.secret, stack).await?;
-                self.value_indexes.remove(stack);
+        for manifest in self.all_manifests(checkpoint).await?.into_values() {
+            if manifest.segments().any(|it| it.clean_through < epoch) {
+                self.check_kinds(&checkpoint.view, manifest, |_| true, &accept_all).await?;
             }
         }
         Ok(())

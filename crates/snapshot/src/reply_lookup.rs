@@ -6,6 +6,8 @@
 //!
 //! Replies can be large. So each lookup reserves memory for the large blocks that it reads, and
 //! then for its reply. It is deferred if that memory is not available.
+//!
+//! An ID has only one reply. So damage matters only to a lookup that finds none elsewhere.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,13 +17,15 @@ use epochwright_engine::{ReplyLookup, expiry};
 
 use crate::fetch::Extent;
 use crate::manifest::StackId;
-use crate::name::ObjectName;
 use crate::policy::runs;
 use crate::segment::{Blocks, Segment, block_bytes};
 use crate::{Error, Writer};
 
 /// The runs of each stack of replies, biggest first.
 type Runs = BTreeMap<StackId, Vec<Vec<Segment>>>;
+
+/// What each lookup could not read, by its position.
+type Damage = BTreeMap<usize, Error>;
 
 fn stack_of(lookup: &ReplyLookup) -> StackId {
     StackId { partition: lookup.partition, kind: expiry::reply_kind(&lookup.id) }
@@ -43,14 +47,6 @@ impl Cache {
         self.young.get(&extent).cloned()
     }
 
-    /// A damaged object must be read anew, since it may be put back.
-    fn forget(&mut self, object: &str) {
-        let object = ObjectName::parse(object);
-        for generation in [&mut self.young, &mut self.old] {
-            generation.retain(|extent, _| Some(extent.object) != object);
-        }
-    }
-
     fn insert(&mut self, extent: Extent, bytes: Bytes, generation_bytes: u64) {
         if self.young_bytes > generation_bytes {
             (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
@@ -70,20 +66,18 @@ impl Writer {
             let runs = self.reply_runs(&lookups);
             match self.search(&runs, &mut lookups).await {
                 // The segments were merged meanwhile, and clean-up has deleted the inputs.
-                Err(Error::Missing { object }) if !self.names(&object) => {}
-                Ok(()) => return Ok(lookups),
-                Err(error) => {
-                    if let Error::Corrupt { object, .. } = &error {
-                        self.cache.lock().forget(object);
-                    }
-                    return Err(error);
-                }
+                Err(error)
+                    if !error.is_transient()
+                        && !runs.values().flatten().all(|run| self.names_all(run)) => {}
+                searched => return searched.map(|()| lookups),
             }
         }
     }
 
-    pub(crate) fn names(&self, object: &str) -> bool {
-        self.state.lock().manifest.objects.keys().any(|name| name.to_string() == object)
+    /// Whether the manifest still names the objects of all these segments.
+    pub(crate) fn names_all(&self, segments: &[Segment]) -> bool {
+        let manifest = &self.state.lock().manifest;
+        segments.iter().all(|segment| manifest.objects.contains_key(&segment.object))
     }
 
     fn reply_runs(&self, lookups: &[ReplyLookup]) -> Runs {
@@ -104,6 +98,7 @@ impl Writer {
         let (mut searched, mut width) =
             (0, self.snapshots.tuning.first_round_blocks.div_ceil(lookups.len().max(1)));
         let is_open = |(_, it): &(usize, &ReplyLookup)| it.reply.is_none() && !it.is_deferred;
+        let mut damage = Damage::new();
         while runs.values().any(|runs| runs.len() > searched) {
             let mut seekers: BTreeMap<Segment, Vec<usize>> = BTreeMap::new();
             for (at, lookup) in lookups.iter().enumerate().filter(is_open) {
@@ -114,10 +109,11 @@ impl Writer {
                     }
                 }
             }
-            self.search_segments(&seekers, lookups).await?;
+            self.search_segments(&seekers, lookups, &mut damage).await?;
             (searched, width) = (searched + width, 2 * width);
         }
-        Ok(())
+        let mut open = lookups.iter().enumerate().filter(is_open);
+        open.find_map(|(at, _)| damage.remove(&at)).map_or(Ok(()), Err)
     }
 
     /// Searches segments. Each comes with the positions of the lookups that it may answer.
@@ -125,17 +121,24 @@ impl Writer {
         &self,
         seekers: &BTreeMap<Segment, Vec<usize>>,
         lookups: &mut [ReplyLookup],
+        damage: &mut Damage,
     ) -> Result<(), Error> {
         let indexes = self.read(seekers.keys().map(Segment::index)).await?;
         let mut candidates: BTreeMap<usize, Vec<Extent>> = BTreeMap::new();
         for (segment, seekers) in seekers {
-            let index = segment.decode_index(&indexes[&segment.index()])?;
+            let index = indexes[&segment.index()].as_ref().map_err(Error::clone);
+            let index = match index.and_then(|bytes| segment.decode_index(bytes)) {
+                Ok(index) => index,
+                Err(error) => {
+                    damage.extend(seekers.iter().map(|at| (*at, error.clone())));
+                    continue;
+                }
+            };
             for &at in seekers {
                 let id = &lookups[at].id[..];
                 let block = index.get(index.partition_point(|block| &block.last[1..] < id));
                 if let Some(block) = block.filter(|block| &block.first[1..] <= id) {
-                    let (object, offset, bytes) = (segment.object, block.offset, block.bytes);
-                    candidates.entry(at).or_default().push(Extent { object, offset, bytes });
+                    candidates.entry(at).or_default().push(segment.block(block));
                 }
             }
         }
@@ -148,14 +151,9 @@ impl Writer {
         for (at, extents) in candidates {
             let (lookup, mut found) = (&mut lookups[at], None);
             for extent in extents {
-                let block = Blocks::open(extent, &blocks[&extent])?;
-                let mut entries = block.entries();
-                while let Some((key, reply)) =
-                    entries.next()?.filter(|(key, _)| key[1..] <= *lookup.id)
-                {
-                    if key[1..] == lookup.id {
-                        found = reply.map(Vec::from);
-                    }
+                match blocks[&extent].clone().and_then(|it| reply_in(extent, &it, &lookup.id)) {
+                    Ok(reply) => found = reply.or(found),
+                    Err(error) => drop(damage.insert(at, error)),
                 }
             }
             if lookup.reserve(found.as_ref().map_or(0, Vec::len)) {
@@ -168,24 +166,38 @@ impl Writer {
     async fn read(
         &self,
         extents: impl Iterator<Item = Extent>,
-    ) -> Result<BTreeMap<Extent, Bytes>, Error> {
+    ) -> Result<BTreeMap<Extent, Result<Bytes, Error>>, Error> {
         let tuning = &self.snapshots.tuning;
         let (mut read, mut lacking) = (BTreeMap::new(), Vec::new());
         for extent in extents {
             match self.cache.lock().get(extent, tuning.slice_bytes) {
-                Some(bytes) => drop(read.insert(extent, bytes)),
+                Some(bytes) => drop(read.insert(extent, Ok(bytes))),
                 None => lacking.push(extent),
             }
         }
         lacking.sort_unstable();
         lacking.dedup();
-        let fetched = self.snapshots.fetch_across(&lacking, 4 * tuning.block_bytes).await?;
+        let fetched = self.snapshots.fetch_each(&lacking, 4 * tuning.block_bytes).await?;
         for (extent, bytes) in lacking.into_iter().zip(fetched) {
             // Copy the bytes, so that the cache does not keep the rest of the response alive.
-            let bytes = Bytes::copy_from_slice(&bytes);
-            self.cache.lock().insert(extent, bytes.clone(), tuning.slice_bytes);
+            let bytes = bytes.map(|bytes| Bytes::copy_from_slice(&bytes));
+            // What is damaged must be read anew, since it may be put back.
+            if let Some(bytes) = bytes.as_ref().ok().filter(|bytes| extent.is_intact(bytes)) {
+                self.cache.lock().insert(extent, bytes.clone(), tuning.slice_bytes);
+            }
             read.insert(extent, bytes);
         }
         Ok(read)
     }
+}
+
+fn reply_in(extent: Extent, bytes: &[u8], id: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+    let block = Blocks::open(extent, bytes)?;
+    let mut entries = block.entries();
+    while let Some((key, reply)) = entries.next()?.filter(|(key, _)| key[1..] <= *id) {
+        if key[1..] == *id {
+            return Ok(reply.map(Vec::from));
+        }
+    }
+    Ok(None)
 }

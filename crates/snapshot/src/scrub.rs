@@ -2,10 +2,11 @@
 //!
 //! A damaged object is stored again if its [parity](crate::parity) can repair it. That writes the same
 //! bytes under the same name. Otherwise its segments are reported as a [`Loss`], until the worker has
-//! saved them again from memory or the object is put back. Missing objects are left to the audit.
+//! saved them again from memory or the object is put back. Missing objects are reported by the audit.
+//! Either kind is [mended](crate::mend) as soon as nothing needs what it has lost.
 //!
 //! A round over a large state takes hours. So every second object is a *suspect*, if there is one: an
-//! object in which any read has met damage.
+//! object in which any read has met damage. The others wait in a queue that outlives the view.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,16 +21,48 @@ use crate::{Error, Part, Writer, parity};
 
 pub struct Scrub {
     writer: Writer,
-    /// Chooses where a round begins, so that short views do not all check the same objects.
+    /// Chooses where a round begins, so that short-lived processes do not all check the same objects.
     seed: usize,
-    /// The objects that this round has yet to check.
+    /// The objects that this round has yet to check, with the next one last.
     waiting: Vec<ObjectName>,
     /// What is left to read of the present object.
     spans: Vec<Extent>,
+    /// The present object, once only its parity is left.
+    parity: Option<ObjectName>,
     is_suspects_turn: bool,
     last_suspect: Option<ObjectName>,
     /// The extents that are beyond repair.
     damaged: BTreeMap<ObjectName, BTreeSet<Extent>>,
+    /// The objects that are missing, or that their parity cannot repair.
+    unsound: BTreeSet<ObjectName>,
+    /// Those objects, and the last checkpoint, when they were last mended.
+    mended: (BTreeSet<ObjectName>, Epoch),
+}
+
+/// Objects in the order in which they were last checked, or else first seen.
+#[derive(Default)]
+pub(crate) struct Queue {
+    places: BTreeMap<ObjectName, u64>,
+    end: u64,
+}
+
+impl Queue {
+    fn send_back(&mut self, object: ObjectName) {
+        self.end += 1;
+        self.places.insert(object, self.end);
+    }
+
+    /// Makes `objects` the only ones that wait, and sorts them so that the front of the queue is last.
+    fn arrange(&mut self, objects: &mut [ObjectName]) {
+        let known = std::mem::take(&mut self.places);
+        for &object in &*objects {
+            match known.get(&object) {
+                Some(&place) => _ = self.places.insert(object, place),
+                None => self.send_back(object),
+            }
+        }
+        objects.sort_by_key(|object| std::cmp::Reverse(self.places[object]));
+    }
 }
 
 /// What one step of a scrub has done.
@@ -49,9 +82,12 @@ impl Writer {
             seed,
             waiting,
             spans,
+            parity: None,
             is_suspects_turn,
             last_suspect,
             damaged,
+            unsound: BTreeSet::new(),
+            mended: Default::default(),
         }
     }
 
@@ -70,28 +106,56 @@ impl Writer {
 impl Scrub {
     /// Makes one request, unless it meets damage. Every error is transient.
     pub async fn step(&mut self) -> Result<Scrubbed, Error> {
-        if self.spans.is_empty() {
+        if self.present().is_none() {
             self.begin_object();
         }
-        let Some(&Extent { object, .. }) = self.spans.last() else {
+        let Some(object) = self.present() else {
             return Ok(Scrubbed { ends_round: true, ..Scrubbed::default() });
         };
         let (bytes, met_damage) = match self.check_some(object).await {
             Err(error) if error.is_transient() => return Err(error),
             Err(_) => {
-                self.spans.clear();
+                (self.spans, self.parity) = Default::default();
+                if !self.writer.extents_in(object).is_empty() {
+                    self.unsound.insert(object);
+                }
                 (0, false)
             }
             Ok(checked) => checked,
         };
-        if self.damaged.contains_key(&object) {
+        if self.unsound.contains(&object) {
             self.writer.snapshots.suspects.lock().insert(object);
         }
-        Ok(Scrubbed {
-            bytes,
-            met_damage,
-            ends_round: self.spans.is_empty() && self.waiting.is_empty(),
-        })
+        let is_done = self.present().is_none();
+        if is_done {
+            self.writer.snapshots.scrub_queue.lock().send_back(object);
+        }
+        Ok(Scrubbed { bytes, met_damage, ends_round: is_done && self.waiting.is_empty() })
+    }
+
+    fn present(&self) -> Option<ObjectName> {
+        self.spans.last().map(|span| span.object).or(self.parity)
+    }
+
+    /// Replaces what it can of the unsound objects. Returns about how much it has read.
+    /// Every error is transient.
+    pub async fn mend(&mut self) -> Result<u64, Error> {
+        let (now, mut bytes) = ((self.unsound.clone(), self.writer.stored_epoch()), 0);
+        if !self.unsound.is_empty() && now != self.mended {
+            bytes = self.writer.mend(&self.unsound).await?;
+            self.mended = now;
+        }
+        let state = self.writer.state.lock();
+        for object in self.unsound.extract_if(.., |it| !state.manifest.objects.contains_key(it)) {
+            tracing::info!("the snapshot object {object} is no longer needed");
+        }
+        Ok(bytes)
+    }
+
+    /// Whether a read has met damage in one of this worker's objects.
+    pub fn has_suspects(&self) -> bool {
+        let suspects = self.writer.snapshots.suspects.lock().clone();
+        suspects.iter().any(|it| self.writer.state.lock().manifest.objects.contains_key(it))
     }
 
     /// What is beyond repair, among the segments that the next checkpoint would name.
@@ -119,6 +183,7 @@ impl Scrub {
             self.waiting = self.writer.state.lock().manifest.objects.keys().copied().collect();
             let first = self.seed.checked_rem(self.waiting.len()).unwrap_or(0);
             self.waiting.rotate_left(first);
+            snapshots.scrub_queue.lock().arrange(&mut self.waiting);
         }
         self.is_suspects_turn ^= true;
         let mut suspects = snapshots.suspects.lock();
@@ -135,7 +200,7 @@ impl Scrub {
 
     /// Returns about how many bytes it has read, and whether it has met damage.
     async fn check_some(&mut self, object: ObjectName) -> Result<(u64, bool), Error> {
-        let span = self.spans.last_mut().expect("an object has begun");
+        let Some(span) = self.spans.last_mut() else { return self.check_parity(object).await };
         let snapshots = &self.writer.snapshots;
         let read = async |bytes: u64| {
             let part = Part::Range(span.offset..span.offset + bytes.min(span.bytes));
@@ -155,8 +220,25 @@ impl Scrub {
         self.spans.pop_if(|span| span.bytes == 0);
         if self.spans.is_empty() {
             self.damaged.remove(&object);
+            self.unsound.remove(&object);
+            // An object without a salt is of a format that had no parity.
+            self.parity = (snapshots.tuning.writes_parity && object.salt.0 != 0).then_some(object);
         }
         Ok((bytes.len() as u64, false))
+    }
+
+    async fn check_parity(&mut self, object: ObjectName) -> Result<(u64, bool), Error> {
+        let contents = self.writer.state.lock().manifest.objects.get(&object).copied();
+        let intact = match contents {
+            Some(contents) => self.writer.snapshots.intact_parity(object, contents).await?,
+            None => Some(0),
+        };
+        let checked = match intact {
+            Some(bytes) => (bytes, false),
+            None => (self.repair(object).await?, true),
+        };
+        self.parity = None;
+        Ok(checked)
     }
 
     /// Stores the object again, or notes what is beyond repair. Returns the object's size.
@@ -174,7 +256,9 @@ impl Scrub {
                 snapshots.store.put(&object.to_string(), bytes).await?;
                 tracing::warn!("the snapshot object {object} was damaged, and has been repaired");
             }
+            self.unsound.remove(&object);
         } else {
+            self.unsound.insert(object);
             let extents = self.writer.extents_in(object);
             for span in
                 cover(&extents, snapshots.tuning.small_bytes(), snapshots.tuning.merged_bytes())

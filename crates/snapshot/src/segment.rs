@@ -81,6 +81,10 @@ impl Segment {
         Extent { bytes: self.block_bytes, ..self.whole() }
     }
 
+    pub(crate) fn block(&self, block: &IndexedBlock) -> Extent {
+        Extent { object: self.object, offset: block.offset, bytes: block.bytes }
+    }
+
     pub(crate) fn hashes(&self) -> Extent {
         Extent { offset: self.hash_offset, bytes: self.hash_bytes, ..self.whole() }
     }
@@ -95,15 +99,6 @@ impl Segment {
         bytes: &'a [u8],
     ) -> Result<&'a [[u8; N]], Error> {
         Ok(Framing::new(self.object).open(bytes, self.hashes().offset)?.0.as_chunks().0)
-    }
-
-    /// Checks its index and its hashes, in the bytes of its `object`.
-    pub(crate) fn check_all_but_entries(&self, object: &[u8]) -> Result<(), Error> {
-        let at = |extent: Extent| &object[extent.offset as usize..extent.end() as usize];
-        if self.hash_bytes > 0 {
-            self.decode_hashes::<1>(at(self.hashes()))?;
-        }
-        self.decode_index(at(self.index())).map(drop)
     }
 
     /// Decodes the bytes at [`index`](Self::index).

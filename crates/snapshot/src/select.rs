@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use epochwright_cluster::Checkpoint;
-use epochwright_engine::{Partition, PartitionId, Secret, Selection};
+use epochwright_cluster::{Checkpoint, View};
+use epochwright_engine::{Partition, PartitionId, Selection, kind};
 use futures::future::try_join_all;
 
-use crate::fetch::Extent;
+use crate::detour::Detour;
 use crate::manifest::Manifest;
 use crate::segment::{IndexedBlock, Segment};
 use crate::slice::{Piece, Slice, pack};
@@ -18,7 +18,7 @@ use crate::{Error, Snapshots};
 /// One checkpoint, with all of its manifests.
 pub struct CheckpointReader {
     snapshots: Snapshots,
-    secret: Secret,
+    view: View,
     manifest: Manifest,
 }
 
@@ -27,7 +27,7 @@ impl Snapshots {
     pub async fn reader(&self, checkpoint: &Checkpoint) -> Result<CheckpointReader, Error> {
         let all = Vec::from_iter(0..checkpoint.view.placement.owners.len() as PartitionId);
         let manifest = self.inherit(checkpoint, &all).await?;
-        Ok(CheckpointReader { snapshots: self.clone(), secret: checkpoint.view.secret, manifest })
+        Ok(CheckpointReader { snapshots: self.clone(), view: checkpoint.view.clone(), manifest })
     }
 }
 
@@ -48,6 +48,33 @@ impl CheckpointReader {
 
     /// Returns these partitions with only the selected entities in them, and no replies.
     pub async fn load(
+        &self,
+        ids: &[PartitionId],
+        selection: &Selection,
+    ) -> Result<Vec<Partition>, Error> {
+        let mut error = match self.load_selected(ids, selection).await {
+            Err(error) if !error.is_transient() => error,
+            loaded => return loaded,
+        };
+        let partitions = ids.iter().map(|id| (*id, self.manifest.partitions[id].clone())).collect();
+        let mut manifest = Manifest { partitions, ..Manifest::default() };
+        let kinds = selection.kinds();
+        for stacks in manifest.partitions.values_mut() {
+            stacks.retain(|kind, _| kinds.contains(kind) || *kind == kind::VALUE_ID);
+        }
+        let mut detour = Detour::new(&self.snapshots, &self.view, manifest);
+        loop {
+            detour.avoid(error, &|key| selection.contains(key)).await?;
+            let (snapshots, manifest) = (detour.snapshots.clone(), detour.manifest.clone());
+            let mended = Self { snapshots, view: self.view.clone(), manifest };
+            match mended.load_selected(ids, selection).await {
+                Err(next) => error = next,
+                loaded => return loaded,
+            }
+        }
+    }
+
+    async fn load_selected(
         &self,
         ids: &[PartitionId],
         selection: &Selection,
@@ -74,7 +101,7 @@ impl CheckpointReader {
         let builds = ids.iter().enumerate().map(|(at, id)| {
             let own = Vec::from_iter(std::iter::from_fn(|| slices.next_if(|it| it.stack == at)));
             let (mut partition, selection) =
-                (Partition::empty(*id, self.secret), Arc::clone(&selection));
+                (Partition::empty(*id, self.view.secret), Arc::clone(&selection));
             self.snapshots.spawner.run(move || {
                 // An entry that is not selected may be an old one, whose successor's block was left out.
                 for slice in own {
@@ -103,8 +130,7 @@ fn selected_pieces(segment: &Segment, index: &[IndexedBlock], selection: &Select
         match pieces.last_mut() {
             Some(last) if last.extent.end() == block.offset => last.extent.bytes += block.bytes,
             _ => {
-                let extent =
-                    Extent { object: segment.object, offset: block.offset, bytes: block.bytes };
+                let extent = segment.block(block);
                 pieces.push(Piece { segment: *segment, extent, bytes: bytes::Bytes::new() });
             }
         }

@@ -5,17 +5,20 @@
 //! index*. Segments never change, so a value index cannot go stale, and it outlives the view. A
 //! worker builds the indexes of its own segments as it writes them, and those of inherited segments
 //! when it first needs them.
+//!
+//! If a segment's stored index is lost, its value index has the blocks that can be found without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochwright_engine::{Secret, id_hash};
+use epochwright_engine::{Secret, id_hash, kind};
 use parking_lot::Mutex;
 
+use crate::block::{HEADER_BYTES, length_of_block};
 use crate::fetch::Extent;
 use crate::manifest::Manifest;
-use crate::segment::Segment;
-use crate::{Error, Snapshots};
+use crate::segment::{Entry, Segment};
+use crate::{Error, Snapshots, compression};
 
 /// Different keys may have the same hash, so a reader checks the key in the block.
 pub(crate) type KeyHash = u32;
@@ -32,16 +35,42 @@ pub(crate) struct ValueIndex {
     offsets: Box<[u64]>,
     /// Each block's hash and number, in order of hash.
     by_hash: Box<[(KeyHash, u32)]>,
+    /// Why it may lack some of the segment's values.
+    pub damage: Option<Error>,
+}
+
+/// What can be found of a segment of large values.
+pub(crate) struct Surviving {
+    /// Each key with its block, in order.
+    pub blocks: Vec<(Vec<u8>, Extent)>,
+    /// Why there may have been more.
+    pub damage: Option<Error>,
 }
 
 impl ValueIndex {
     fn new(secret: &Secret, segment: &Segment, index: &[u8]) -> Result<Self, Error> {
-        let (blocks, whole) = (segment.decode_index(index)?, segment.blocks());
-        let offsets = blocks.iter().map(|block| block.offset).chain([whole.end()]).collect();
-        let mut by_hash: Box<[_]> =
-            blocks.iter().map(|block| key_hash(secret, block.first)).zip(0..).collect();
+        let blocks = segment.decode_index(index)?;
+        Ok(Self::of(secret, segment, blocks.iter().map(|it| (it.first, segment.block(it)))))
+    }
+
+    fn of<'a>(
+        secret: &Secret,
+        segment: &Segment,
+        blocks: impl Iterator<Item = (&'a [u8], Extent)>,
+    ) -> Self {
+        let (mut offsets, mut by_hash) = (Vec::new(), Vec::new());
+        for (key, block) in blocks {
+            offsets.pop_if(|end| *end == block.offset);
+            by_hash.push((key_hash(secret, key), offsets.len() as u32));
+            offsets.extend([block.offset, block.end()]);
+        }
         by_hash.sort_unstable();
-        Ok(Self { whole, offsets, by_hash })
+        Self {
+            whole: segment.blocks(),
+            offsets: offsets.into(),
+            by_hash: by_hash.into(),
+            damage: None,
+        }
     }
 
     /// The blocks whose keys have this hash.
@@ -101,33 +130,99 @@ impl ValueIndexes {
 }
 
 impl Snapshots {
-    /// Returns the value index of each of these segments of large values.
+    /// Returns the value index of each of these segments of large values. Every error is transient.
     pub(crate) async fn value_indexes(
         &self,
         secret: Secret,
         segments: &[Segment],
     ) -> Result<Vec<Arc<ValueIndex>>, Error> {
-        let known = {
+        self.read_value_indexes(secret, segments, |_| false).await
+    }
+
+    /// The same, but it reads again those that are `doubted`.
+    pub(crate) async fn read_value_indexes(
+        &self,
+        secret: Secret,
+        segments: &[Segment],
+        doubted: fn(&ValueIndex) -> bool,
+    ) -> Result<Vec<Arc<ValueIndex>>, Error> {
+        let mut known = {
             let known = self.value_indexes.0.lock();
             Vec::from_iter(segments.iter().map(|segment| known.get(&segment.index()).cloned()))
         };
-        let unread = segments.iter().zip(&known).filter(|(_, known)| known.is_none());
-        let unread = Vec::from_iter(unread.map(|(segment, _)| *segment));
+        let unread = segments.iter().copied().enumerate();
+        let unread =
+            Vec::from_iter(unread.filter(|(at, _)| known[*at].as_deref().is_none_or(doubted)));
         if unread.is_empty() {
             return Ok(known.into_iter().flatten().collect());
         }
-        let indexes = self.fetch(&Vec::from_iter(unread.iter().map(Segment::index))).await?;
-        let value_indexes = self.value_indexes.clone();
+        let extents = Vec::from_iter(unread.iter().map(|(_, segment)| segment.index()));
+        let indexes = self.fetch_each(&extents, self.tuning.small_bytes()).await?;
         let decode = move || {
-            let mut unread = unread.iter().zip(indexes);
-            let mut next = || {
-                let (segment, index) = unread.next().expect("one for each that was not known");
-                let value_index = Arc::new(ValueIndex::new(&secret, segment, &index)?);
-                value_indexes.0.lock().insert(segment.index(), Arc::clone(&value_index));
-                Ok(value_index)
-            };
-            known.into_iter().map(|known| known.map_or_else(&mut next, Ok)).collect()
+            Vec::from_iter(unread.into_iter().zip(indexes).map(|((at, segment), index)| {
+                (at, index.and_then(|index| ValueIndex::new(&secret, &segment, &index)))
+            }))
         };
-        self.spawner.run(decode).await
+        for (at, decoded) in self.spawner.run(decode).await {
+            let value_index = Arc::new(match decoded {
+                Ok(value_index) => value_index,
+                Err(damage)
+                    if known[at].as_ref().is_some_and(|it| it.damage.as_ref() == Some(&damage)) =>
+                {
+                    continue;
+                }
+                Err(_) => {
+                    let Surviving { blocks, damage } = self.surviving_values(segments[at]).await?;
+                    let blocks = blocks.iter().map(|(key, block)| (&key[..], *block));
+                    ValueIndex { damage, ..ValueIndex::of(&secret, &segments[at], blocks) }
+                }
+            });
+            self.value_indexes.0.lock().insert(segments[at].index(), Arc::clone(&value_index));
+            known[at] = Some(value_index);
+        }
+        Ok(known.into_iter().flatten().collect())
     }
+
+    /// Reads a segment's index, or else goes through its blocks. Every error is transient.
+    pub(crate) async fn surviving_values(&self, segment: Segment) -> Result<Surviving, Error> {
+        let indexed = self.get(segment.index()).await.and_then(|index| {
+            let blocks = segment.decode_index(&index)?;
+            Ok(blocks.iter().map(|it| (it.first.to_vec(), segment.block(it))).collect())
+        });
+        let damage = match indexed {
+            Ok(blocks) => return Ok(Surviving { blocks, damage: None }),
+            Err(error) if error.is_transient() => return Err(error),
+            Err(damage) => Some(damage),
+        };
+        let bytes = match self.get_what_is_left(segment.blocks()).await {
+            Err(error) if error.is_transient() => return Err(error),
+            bytes => bytes.unwrap_or_default(),
+        };
+        let blocks = self.spawner.run(move || intact_values(segment.blocks(), &bytes)).await;
+        Ok(Surviving { blocks, damage })
+    }
+}
+
+/// The intact blocks in what is left of `whole`. A block's checksum covers its offset, so after damage
+/// the next one is found by trying each offset.
+fn intact_values(whole: Extent, bytes: &[u8]) -> Vec<(Vec<u8>, Extent)> {
+    let block_at = |at: usize| {
+        let block = bytes[at..].get(..length_of_block(&bytes[at..])? as usize)?;
+        // This rules out nearly every offset, at far less cost than a checksum.
+        let entry = compression::uncompressed(&block[HEADER_BYTES..])?;
+        let Ok(((key @ [kind::FIELD, ..], _), [])) = postcard::take_from_bytes::<Entry>(entry)
+        else {
+            return None;
+        };
+        let extent =
+            Extent { offset: whole.offset + at as u64, bytes: block.len() as u64, ..whole };
+        extent.is_intact(block).then(|| (key.to_vec(), extent))
+    };
+    let (mut found, mut at) = (Vec::new(), 0);
+    while at < bytes.len() {
+        let block = block_at(at);
+        at += block.as_ref().map_or(1, |(_, extent)| extent.bytes as usize);
+        found.extend(block);
+    }
+    found
 }

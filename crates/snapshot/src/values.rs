@@ -4,7 +4,7 @@
 //! since the newest announced checkpoint. So it is the newest entry under its key in the writer's
 //! own manifest, wherever compaction has moved it, and clean-up keeps everything that this manifest
 //! names. The [value indexes](crate::value_index) then find it with one ranged read, and its hash
-//! is checked.
+//! is checked. Since only the right value has that hash, a search can pass over damaged segments.
 //!
 //! A request costs as much as reading tens of kilobytes. So a short value can be fetched with its
 //! neighbours, which lets a new owner get many short values in few requests.
@@ -34,11 +34,16 @@ impl Writer {
                 state.manifest.partitions[&wanted.partition].get(&kind::FIELD).cloned()
             };
             let stack = stacks(&self.state.lock()).unwrap_or_default();
-            match self.seek(&stack, wanted, with_neighbours).await {
-                // The segment was merged meanwhile, and clean-up has deleted the inputs.
-                Err(Error::Missing { object }) if !self.names(&object) => {}
-                outcome => return outcome,
+            let mut found = self.seek(&stack, wanted, with_neighbours, |_| false).await;
+            if found.as_ref().is_err_and(|error| !error.is_transient()) {
+                // Segments were merged meanwhile, and clean-up may have deleted the inputs.
+                if !self.names_all(&stack) {
+                    continue;
+                }
+                // An object may have been put back.
+                found = self.seek(&stack, wanted, false, |it| it.damage.is_some()).await;
             }
+            return found;
         }
     }
 
@@ -47,26 +52,34 @@ impl Writer {
         stack: &[Segment],
         wanted: &Absent,
         with_neighbours: bool,
+        doubted: fn(&ValueIndex) -> bool,
     ) -> Result<Vec<Found>, Error> {
         let (snapshots, hash) = (&self.snapshots, key_hash(&self.secret, &wanted.key));
         let window = if with_neighbours { snapshots.tuning.neighbourhood_bytes() } else { 1 };
-        for value_index in self.value_indexes_of(wanted, stack).await?.iter().rev() {
+        let mut damage = None;
+        for value_index in self.value_indexes_of(wanted, stack, doubted).await?.iter().rev() {
             for block in Vec::from_iter(value_index.find(hash)) {
                 let found = match self.read_values(value_index.around(block, window), wanted).await
                 {
                     // The damage may be a neighbour's.
                     Err(Error::Corrupt { .. }) if with_neighbours => {
-                        self.read_values(block, wanted).await?
+                        self.read_values(block, wanted).await
                     }
-                    found => found?,
+                    found => found,
                 };
-                if let Some(found) = found {
-                    return Ok(found);
+                match found {
+                    Ok(Some(found)) => return Ok(found),
+                    Ok(None) => {}
+                    Err(error) if error.is_transient() => return Err(error),
+                    // If a newer segment has lost the value, this one is only out of date.
+                    Err(error) => return Err(damage.unwrap_or(error)),
                 }
             }
+            damage = damage.or_else(|| value_index.damage.clone());
         }
         let newest = stack.last().map_or("of this partition".into(), |it| it.object.to_string());
-        Err(Error::corrupt(newest, "neither it nor an older object has a large field"))
+        Err(damage
+            .unwrap_or(Error::corrupt(newest, "neither it nor an older object has a large field")))
     }
 
     async fn read_values(
@@ -83,10 +96,11 @@ impl Writer {
         &self,
         wanted: &Absent,
         stack: &[Segment],
+        doubted: fn(&ValueIndex) -> bool,
     ) -> Result<Vec<Arc<ValueIndex>>, Error> {
         let turns = Arc::clone(self.state.lock().index_reads.entry(wanted.partition).or_default());
         let _turn = turns.lock().await;
-        self.snapshots.value_indexes(self.secret, stack).await
+        self.snapshots.read_value_indexes(self.secret, stack, doubted).await
     }
 }
 

@@ -96,10 +96,7 @@ impl Manifest {
 impl Writer {
     /// This worker's stacks that have a segment in the object which `damage` names.
     pub fn stacks_hit_by(&self, damage: &Error) -> Vec<LostStack> {
-        let (Error::Missing { object } | Error::Corrupt { object, .. }) = damage else {
-            return Vec::new();
-        };
-        let object = ObjectName::parse(object);
+        let object = damage.object();
         self.state.lock().manifest.stacks_with(|segment| Some(segment.object) == object)
     }
 

@@ -218,6 +218,23 @@ async fn a_listing_counts_only_if_it_says_that_it_is_complete() {
 }
 
 #[tokio::test]
+async fn an_empty_continuation_token_does_not_begin_the_listing_again() {
+    for is_truncated in [false, true] {
+        let (address, heads, _keys) = serve_bucket(move |head| {
+            let fields = match head.contains("continuation-token") {
+                false => {
+                    format!("<IsTruncated>{is_truncated}</IsTruncated><NextContinuationToken/>")
+                }
+                true => "<IsTruncated>false</IsTruncated>".into(),
+            };
+            (200, "etag: 1", format!("<ListBucketResult>{fields}</ListBucketResult>"))
+        });
+        assert_eq!(connect(&address).list().await.is_err(), is_truncated);
+        assert_eq!(heads.try_iter().count(), 1);
+    }
+}
+
+#[tokio::test]
 async fn a_put_names_the_hash_of_its_body() {
     let (store, heads) = bucket_that_answers(200, "");
     store.put("a", "abc".into()).await.unwrap();

@@ -11,6 +11,9 @@
 //! request once for each gateway, and would stay busy. A gateway that has not answered since it was
 //! avoided gets no such allowance, because one in a lost zone stays silent for long.
 //!
+//! Part of a store can be slow through every gateway. A request that is given up and sent again then
+//! never ends. So a client with *patience* sends it again, but also goes on waiting for the first answer.
+//!
 //! A burst of large requests overloads the store before any answer shows that. So lateness is no reason to
 //! copy a large request. Its gateway must also be silent to a tiny request that another one answers.
 
@@ -45,6 +48,8 @@ pub(super) struct Failover {
     /// The factor applied to the hedge delay. It is at least 1, and allows twice the recent
     /// latency.
     slowness: Mutex<f64>,
+    /// No unanswered request is given up sooner.
+    patience: Duration,
 }
 
 /// Lists a store one request at a time.
@@ -120,7 +125,12 @@ impl Failover {
             turn: AtomicUsize::new(0),
             reads: Semaphore::new(BACKEND.parallel_reads),
             slowness: Mutex::new(1.0),
+            patience: Duration::ZERO,
         }
+    }
+
+    pub(super) fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
     }
 
     /// The order in which to try the gateways. Healthy ones take turns to be first, and the one
@@ -154,6 +164,27 @@ impl Failover {
     ) -> Result<T, Error> {
         let hedge_delay =
             BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
+        let (began, mut rounds) = (Instant::now(), FuturesUnordered::new());
+        let mut again_after = hedge_delay * BACKEND.timeout_factor;
+        loop {
+            rounds.push(self.ask_in_turn(bytes, hedge_delay, &request));
+            if again_after >= self.patience {
+                return rounds.select_next_some().await;
+            }
+            if let Ok(answer) = timeout_at(began + again_after, rounds.select_next_some()).await {
+                return answer;
+            }
+            again_after += hedge_delay * BACKEND.timeout_factor;
+        }
+    }
+
+    /// Asks each gateway at most once.
+    async fn ask_in_turn<'a, T>(
+        &'a self,
+        bytes: u64,
+        hedge_delay: Duration,
+        request: &impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
+    ) -> Result<T, Error> {
         let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
         let (mut asked, mut last_sent) = (0, Instant::now());
@@ -173,7 +204,7 @@ impl Failover {
             };
             let deadline = || match (&missing, all_asked) {
                 (_, false) => began + patience(gateway_order[asked - 1].is_trusted()),
-                (None, true) => began + hedge_delay.mul_f64(BACKEND.timeout_factor.into()),
+                (None, true) => began + self.patience.max(hedge_delay * BACKEND.timeout_factor),
                 (Some(_), true) => {
                     let awaited = || {
                         (0..asked).filter(|at| !denials.contains(at)).map(|at| gateway_order[at])
@@ -465,6 +496,19 @@ mod tests {
         }
     }
 
+    /// A known issue: see journal/bugs/K45.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "one gateway's denial was believed")]
+    async fn a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen() {
+        let whole = Arc::<MemoryStore>::default();
+        whole.put("a", "1".into()).await.unwrap();
+        let fakes = [Fake(Arc::default(), SOUND), Fake(whole.clone(), FROZEN), Fake(whole, FROZEN)];
+        let store =
+            Failover::new(fakes.map(Arc::new).map(|it| (it.clone() as _, it as _)).to_vec());
+        let error = store.get("a", Part::Last(1)).await.unwrap_err();
+        assert!(error.is_transient(), "one gateway's denial was believed");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_store_that_is_slow_all_over_is_soon_asked_only_once() {
         let store = failover(&[Some(BACKEND.hedge_delay * 10); 3]);
@@ -496,6 +540,24 @@ mod tests {
             let late = took[20..].iter().filter(|it| it.as_secs() > 0).count();
             assert_eq!(late, 0, "{name}: {took:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_patient_client_takes_a_late_answer_and_still_replaces_a_lost_request() {
+        let slow = Duration::from_secs(40);
+        let store = failover(&[Some(slow)]).with_patience(Duration::from_secs(60));
+        let start = Instant::now();
+        store.put("a", Bytes::new()).await.unwrap();
+        // The listing has two pages.
+        assert_eq!((store.list().await.unwrap().len(), start.elapsed()), (1, 3 * slow));
+
+        let (start, asked) = (Instant::now(), AtomicUsize::new(0));
+        let request = store.hedged_request(0, |_| {
+            let is_lost = asked.fetch_add(1, Ordering::Relaxed) < 3;
+            sleep(if is_lost { FROZEN } else { SOUND }.unwrap()).map(Ok).boxed()
+        });
+        request.await.unwrap();
+        assert_eq!(start.elapsed().as_secs(), 30);
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ mod s3_pace;
 mod s3_versions;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::Semaphore;
 
@@ -35,10 +36,19 @@ pub struct OpenError {
 
 /// Opens a store. This does not use the network, so it succeeds while the service is down.
 pub fn open(address: &StoreAddress) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    open_with_patience(address, Duration::ZERO)
+}
+
+/// The same, but each request waits for its answer for at least this long.
+#[cfg_attr(not(feature = "s3"), allow(unused_variables))]
+pub fn open_with_patience(
+    address: &StoreAddress,
+    patience: Duration,
+) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let opened = match &address.0 {
         address::Place::Folder(path) => folder::open(path).map_err(|error| error.to_string()),
         #[cfg(feature = "s3")]
-        address::Place::Bucket(bucket) => s3::open(bucket),
+        address::Place::Bucket(bucket) => s3::open(bucket, patience),
         #[cfg(not(feature = "s3"))]
         address::Place::Bucket(_) => Err("this program was built without the feature `s3`; \
             add it to the features of `epochwright` in Cargo.toml"

@@ -1,6 +1,7 @@
 //! A store in an S3 bucket. It uses only plain PUT, ranged GET, HEAD, LIST and DELETE.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::RetryConfig;
@@ -17,14 +18,14 @@ use super::s3_keys;
 use super::s3_versions::Versions;
 use crate::{Error, Listed, ObjectStore};
 
-pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
+pub(super) fn open(bucket: &Bucket, patience: Duration) -> Result<Arc<dyn ObjectStore>, String> {
     let gateway = |builder: AmazonS3Builder| -> Result<Endpoint, String> {
         let service = builder.build().map_err(|error| error.to_string())?;
         let store = Adapter(PrefixStore::new(service.clone(), bucket.prefix.as_str()));
         Ok((Arc::new(store), Arc::new(Listing { service, folder: bucket.prefix.as_str().into() })))
     };
     let gateways = builders(bucket)?.into_iter().map(gateway).collect::<Result<_, _>>()?;
-    Ok(Arc::new(Failover::new(gateways)))
+    Ok(Arc::new(Failover::new(gateways).with_patience(patience)))
 }
 
 /// Uses the first gateway that stays available.
@@ -86,6 +87,6 @@ impl ListPages for Listing {
         let listed = page.result.objects.iter().filter_map(|object| {
             Some(Listed { name: object.location.filename()?.into(), bytes: object.size })
         });
-        Ok((listed.collect(), page.page_token))
+        Ok((listed.collect(), page.page_token.filter(|token| !token.is_empty())))
     }
 }

@@ -58,10 +58,11 @@ fn whole_page(body: &[u8]) -> Result<(), String> {
     #[serde(rename_all = "PascalCase")]
     struct Page {
         is_truncated: bool,
-        next_continuation_token: Option<String>,
+        #[serde(default)]
+        next_continuation_token: String,
     }
     match quick_xml::de::from_reader::<_, Page>(body) {
-        Ok(page) if !page.is_truncated || page.next_continuation_token.is_some() => Ok(()),
+        Ok(page) if !page.is_truncated || !page.next_continuation_token.is_empty() => Ok(()),
         _ => Err("a listing is incomplete".into()),
     }
 }

@@ -17,10 +17,25 @@ pub enum BackupError {
     NotFound { number: Option<u64> },
     #[error("backup {} is partial: {} was begun, and has not been finished", .0.number, .0)]
     Partial(BackupName),
+    #[error(
+        "backup {} and others have the same date, because the cluster's time stood still, and may have \
+         later calls; choose one with `--backup`", .0.number
+    )]
+    Undated(BackupName),
     #[error("backup {} is damaged: {}", backup.number, summary(problems))]
     Damaged { backup: BackupName, problems: Vec<String> },
     #[error("{0} is a backup of another cluster; give each cluster a folder of its own")]
     OtherCluster(BackupName),
+    #[error(
+        "{0} is ahead of this cluster, so it comes from a restored copy, and would hide this cluster's \
+         backups; give each cluster a folder of its own"
+    )]
+    OtherHistory(BackupName),
+    #[error(
+        "backup {} was taken last, but backup {} is of a restored copy of that cluster; choose one with \
+         `--backup`", last.number, ahead.number
+    )]
+    TwoHistories { ahead: BackupName, last: BackupName },
     #[error("this is a cluster's store, with the object {object}; keep backups somewhere else")]
     IsStore { object: String },
     #[error("backup {} was removed while it ran, because a later one had finished", .0.number)]

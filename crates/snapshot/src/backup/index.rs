@@ -27,9 +27,10 @@ const MAGIC: [u8; 4] = *b"EWBK";
 /// The name of an index. It says enough to list and remove backups whose indexes are damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BackupName {
+    /// It comes first, so that backups are ordered by the history. A slow one gets its number late.
+    pub epoch: Epoch,
     /// Counts the backups in one place, from 1. Two that begin at the same moment may share a number.
     pub number: u64,
-    pub epoch: Epoch,
     /// The cluster's name, as messages give it.
     pub(super) cluster: u64,
     /// Random, so that two backups of one checkpoint never share a file.
@@ -40,6 +41,15 @@ pub struct BackupName {
 impl BackupName {
     pub(super) fn cluster_of(secret: Secret) -> u64 {
         secret.hash(b"")
+    }
+
+    /// Fails unless `point` can be a later one of the same history. It must have been chosen after this
+    /// backup was seen.
+    pub fn check_precedes(self, point: &RestorePoint) -> Result<(), BackupError> {
+        if self.cluster != Self::cluster_of(point.secret) {
+            return Err(BackupError::OtherCluster(self));
+        }
+        if self.epoch > point.epoch { Err(BackupError::OtherHistory(self)) } else { Ok(()) }
     }
 
     pub(super) fn completed(self) -> Self {

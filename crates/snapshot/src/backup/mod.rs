@@ -23,6 +23,7 @@
 //!
 //! Left out: the logs, and so all that happened after the checkpoint and every published event.
 
+mod agree;
 mod copy;
 mod error;
 mod follow;
@@ -35,6 +36,7 @@ mod until;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use epochwright_engine::Epoch;
 use parking_lot::Mutex;
 
 pub use self::copy::Progress;
@@ -54,6 +56,9 @@ pub struct Backups {
     progress: Mutex<Progress>,
     uses: Mutex<Uses>,
 }
+
+/// A restore skips at least this many epochs after the newest backup. A follower's backups are closer.
+const RESTORE_GAP: Epoch = 5000;
 
 /// The size of each object in a store, by name.
 type Sizes = BTreeMap<String, u64>;
@@ -89,7 +94,29 @@ impl Backups {
             return Err(BackupError::Partial(name));
         }
         let backup = self.read_index(name, &sizes).await?;
+        if number.is_none() {
+            self.check_newest(&backup, &sizes).await?;
+        }
         self.if_whole(backup, &sizes).await
+    }
+
+    /// Earlier releases let a cluster go on backing up after its restored copy had. The backup that was
+    /// taken last then has a lower epoch and a later time, and only the operator knows which one counts.
+    async fn check_newest(&self, newest: &Backup, sizes: &Sizes) -> Result<(), BackupError> {
+        let complete = backup_names(sizes).into_iter().filter(|name| name.is_complete);
+        if let Some(name) = complete.max_by_key(|name| name.number)
+            && name.epoch + RESTORE_GAP <= newest.name.epoch
+            && let Some(last) = self.read_if_intact(name, sizes).await?
+            && last.point.time > newest.point.time
+        {
+            return Err(BackupError::TwoHistories { ahead: newest.name, last: name });
+        }
+        Ok(())
+    }
+
+    /// The complete backup with the highest position, intact or not.
+    pub async fn newest(&self) -> Result<Option<BackupName>, BackupError> {
+        Ok(backup_names(&self.sizes().await?).into_iter().rfind(|name| name.is_complete))
     }
 
     /// A listing may show a backup that ended meanwhile, and yet miss some of its objects.

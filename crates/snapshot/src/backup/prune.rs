@@ -70,6 +70,8 @@ impl Backups {
                 let age = |it: &Backup| last.point.time.saturating_sub(it.point.time);
                 for &name in &complete {
                     match self.read_if_intact(*name, &before).await? {
+                        // A restore has set the time back since. It goes when a later backup is old.
+                        Some(backup) if backup.point.time > last.point.time => {}
                         Some(backup) if Duration::from_micros(age(&backup)) < time => break,
                         Some(_) => oldest_kept = name,
                         None => {}

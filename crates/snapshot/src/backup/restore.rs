@@ -6,6 +6,7 @@
 //! A restore first [bids](crate::claim) for the store, as a new cluster does. So no cluster starts on
 //! half a restore, and two restores cannot share a store. The bid names the backup and the log, so the
 //! same restore can be run again after a failure, and continues where it stopped. The claim comes last.
+//! Runs of the same restore may even overlap. They [agree] on the epoch, so all store the same bytes.
 
 use std::collections::BTreeSet;
 
@@ -13,8 +14,9 @@ use epochwright_cluster::RestorePoint;
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::agree::{VOTE, agree};
 use super::index::{self, stored_name};
-use super::{Backup, BackupError, Backups, Sizes, sizes};
+use super::{Backup, BackupError, Backups, RESTORE_GAP, Sizes, sizes};
 use crate::manifest::{Contents, Manifest};
 use crate::name::{ObjectName, without_put_number};
 use crate::{Error, Part, Snapshots, claim, parity};
@@ -51,7 +53,9 @@ impl Backups {
         let objects = backup.objects().map(|(object, _)| object).chain(manifests);
         let ours =
             objects.map(|it| it.to_string()).chain([bid, POINT.into(), claim::OBJECT.into()]);
-        refuse_all_but(&present, &ours.collect())?;
+        let votes = present.keys().filter(|name| name.starts_with(VOTE));
+        let votes = votes.map(|name| without_put_number(name).to_owned());
+        refuse_all_but(&present, &ours.chain(votes).collect())?;
 
         let is_missing = |(object, contents): &(ObjectName, Contents)| {
             present.get(&object.to_string()) < Some(&contents.bytes)
@@ -67,7 +71,10 @@ impl Backups {
         };
         self.for_each_object(backup.objects().filter(is_missing), copy).await?;
 
-        let point = earlier.unwrap_or_else(|| backup.point.restored_at(unix_millis()));
+        // Whatever the clock says, the restored cluster's backups must become the newest.
+        let lowest = self.newest().await?.unwrap_or(backup.name).epoch + RESTORE_GAP;
+        let wanted = earlier.map_or_else(|| unix_millis().max(lowest), |point| point.epoch);
+        let point = backup.point.restored_at(agree(&*target.store, wanted).await?);
         target.store.put(POINT, index::encode(&point.encode())).await?;
         target.store_manifests(backup, &point).await?;
         target.write_claim(point.secret).await?;

@@ -1,7 +1,5 @@
 //! Takes a backup.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{PartitionId, kind};
@@ -10,7 +8,8 @@ use parking_lot::Mutex;
 use super::follow::{FOLLOWED, Trust, mark};
 use super::index::stored_name;
 use super::{Backup, BackupError, BackupName, Backups, backup_names, error};
-use crate::manifest::{Contents, Manifest};
+use crate::detour::Detour;
+use crate::manifest::Contents;
 use crate::name::ObjectName;
 use crate::{Error, Snapshots, claim};
 
@@ -53,54 +52,17 @@ impl Backups {
         // Unfinished calls are dropped. A timer among them still has its entry, and is due again.
         manifest.partitions.values_mut().for_each(|stacks| drop(stacks.remove(&kind::DEFERRED)));
         manifest.forget_unused_objects();
-        let mut examined = BTreeSet::new();
+        let mut detour = Detour::new(source, &checkpoint.view, manifest);
         loop {
-            let backup = Backup { name: partial.completed(), point: point.clone(), manifest };
-            let damaged = match self.store_backup(source, &backup, trust).await {
-                Err(BackupError::Store(Error::Corrupt { object, problem })) => {
-                    ObjectName::parse(&object)
-                        .filter(|name| examined.insert(*name))
-                        .ok_or(Error::Corrupt { object, problem })?
-                }
+            let (point, manifest) = (point.clone(), detour.manifest.clone());
+            let backup = Backup { name: partial.completed(), point, manifest };
+            match self.store_backup(&detour.snapshots, &backup, trust).await {
+                Err(BackupError::Store(error)) => detour.avoid(error, &|_| true).await?,
                 stored => return stored.map(|new_bytes| (backup, new_bytes)),
-            };
-            manifest = backup.manifest;
-            self.accept_dead_damage(source, &mut manifest, damaged).await?;
+            }
             self.delete(&partial.to_string()).await?;
             partial.nonce = partial.nonce.wrapping_add(1);
         }
-    }
-
-    /// Gives a damaged object the checksum that it has now, if all that is live in it is intact.
-    async fn accept_dead_damage(
-        &self,
-        source: &Snapshots,
-        manifest: &mut Manifest,
-        object: ObjectName,
-    ) -> Result<(), Error> {
-        let (name, expected) = (object.to_string(), manifest.objects[&object]);
-        let bytes = self.read_bytes(&*source.store, &name, expected.bytes).await?;
-        let found = Contents::of(&bytes);
-        if found.bytes != expected.bytes {
-            return Err(Error::corrupt(name, "it is truncated"));
-        }
-        for segment in manifest.segments().filter(|segment| segment.object == object) {
-            segment.check_all_but_entries(&bytes)?;
-        }
-        let stacks = manifest.stacks().map(|(_, stack)| stack);
-        let stacks = stacks.filter(|stack| stack.iter().any(|segment| segment.object == object));
-        for mut batch in source.batches(stacks.collect(), self.tuning.slice_bytes).await? {
-            // The bytes that are checked must be those that the new checksum covers.
-            let pieces = batch.iter_mut().flat_map(|slice| &mut slice.pieces);
-            for piece in pieces.filter(|piece| piece.extent.object == object) {
-                piece.bytes =
-                    bytes.slice(piece.extent.offset as usize..piece.extent.end() as usize);
-            }
-            source.fill(batch).await?.iter().try_for_each(|slice| slice.merge(|_| Ok(())))?;
-        }
-        tracing::warn!("{name} failed its checksum, but all that is live in it is intact");
-        manifest.objects.insert(object, found);
-        Ok(())
     }
 
     /// Returns how many bytes were new.
@@ -157,7 +119,7 @@ impl Backups {
         for mark in sizes.keys().filter(is_mark) {
             self.delete(mark).await?;
         }
-        let number = earlier.last().map_or(1, |last| last.number + 1);
+        let number = earlier.iter().map(|it| it.number + 1).max().unwrap_or(1);
         Ok(BackupName { number, epoch: point.epoch, cluster, nonce, is_complete: false })
     }
 

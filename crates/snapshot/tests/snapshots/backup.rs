@@ -21,14 +21,14 @@ use crate::unreliable::{CallOutcome, Unreliable};
 const PARTITIONS: usize = 4;
 
 #[derive(Default)]
-struct Place(Arc<Unreliable>);
+pub(crate) struct Place(pub Arc<Unreliable>);
 
 impl Place {
-    fn backups(&self) -> Backups {
+    pub(crate) fn backups(&self) -> Backups {
         Backups::new(self.0.clone(), Arc::new(InlineSpawner), Tuning::TINY)
     }
 
-    fn snapshots(&self) -> Snapshots {
+    pub(crate) fn snapshots(&self) -> Snapshots {
         Snapshots::new(self.0.clone(), Arc::new(InlineSpawner), Tuning::TINY)
     }
 
@@ -41,13 +41,13 @@ impl Place {
         *self.0.outcomes.lock() = outcomes.collect();
     }
 
-    fn take(&self, cluster: &Cluster) -> Result<(Backup, u64), BackupError> {
+    pub(crate) fn take(&self, cluster: &Cluster) -> Result<(Backup, u64), BackupError> {
         let checkpoint = cluster.announced.last().unwrap();
         let (backups, nonce) = (self.backups(), rand::random());
         block_on(backups.take(&cluster.snapshots, checkpoint, point(checkpoint), nonce))
     }
 
-    fn follow(
+    pub(crate) fn follow(
         &self,
         cluster: &Cluster,
         previous: Option<&Backup>,
@@ -70,7 +70,7 @@ impl Place {
         })
     }
 
-    fn restore(&self, number: Option<u64>) -> Result<Vec<Map>, BackupError> {
+    pub(crate) fn restore(&self, number: Option<u64>) -> Result<Vec<Map>, BackupError> {
         self.restore_into(number, &Self::default())
     }
 
@@ -79,7 +79,7 @@ impl Place {
     }
 }
 
-fn point(checkpoint: &Checkpoint) -> RestorePoint {
+pub(crate) fn point(checkpoint: &Checkpoint) -> RestorePoint {
     RestorePoint::new(checkpoint, 0, Default::default())
 }
 
@@ -95,7 +95,7 @@ fn write_round(cluster: &mut Cluster, round: u8, value: u8) {
     cluster.clean();
 }
 
-fn cluster_with(rounds: u8, value: u8) -> Cluster {
+pub(crate) fn cluster_with(rounds: u8, value: u8) -> Cluster {
     let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 2));
     (0..rounds).for_each(|round| write_round(&mut cluster, round, value));
     cluster
@@ -351,13 +351,13 @@ fn a_backup_that_succeeds_during_a_prune_is_whole_afterwards() {
 fn damage_to_a_large_value_ends_when_it_is_overwritten_or_deleted() {
     for replacement in [Some(vec![9; 300]), None] {
         let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 1));
-        (0..3).for_each(|n| cluster.write(0, vec![kind::FIELD, n], Some(vec![n; 300])));
+        (0..3).for_each(|n| cluster.write_large(&[n], Some(vec![n; 300])));
         cluster.checkpoint();
         cluster.flip_a_bit_in(&[1; 300]);
         let place = Place::default();
         assert!(place.take(&cluster).is_err());
 
-        cluster.write(0, vec![kind::FIELD, 1], replacement);
+        cluster.write_large(&[1], replacement);
         cluster.checkpoint();
         place.take(&cluster).unwrap();
         assert_eq!(place.restore(None).unwrap(), cluster.state);
@@ -400,7 +400,7 @@ fn a_moment_finds_the_last_backup_before_it_for_as_long_as_the_retention() {
         block_on(backups.prune(Keep::For(Duration::from_micros(395)))).unwrap();
     }
     for time in (0..620).step_by(5) {
-        let number = block_on(backups.open_near(time)).unwrap().name.number;
+        let number = block_on(backups.open_near(time, Duration::ZERO)).unwrap().name.number;
         assert_eq!(number, (time / 10).clamp(20, 60));
         assert_eq!(place.restore(Some(number)).unwrap(), states[number as usize - 1]);
     }
@@ -443,4 +443,122 @@ fn a_follower_notices_that_another_command_has_removed_its_files() {
     block_on(place.0.put(&format!("followed-{}", previous.name), "\n".into())).unwrap();
     place.follow(&cluster, Some(&previous), 3).unwrap();
     assert_eq!(place.restore(None).unwrap(), cluster.state);
+}
+
+#[test]
+fn a_backup_of_an_earlier_state_that_ends_last_is_not_the_newest() {
+    let (earlier, later, place) = (cluster_with(4, 0), cluster_with(7, 0), Place::default());
+    place.take(&later).unwrap();
+    for number in [2, 3] {
+        assert_eq!(place.take(&earlier).unwrap().0.name.number, number);
+    }
+    assert!(place.restore(None).unwrap() == later.state);
+    assert_eq!(place.prune(1), Ok(2));
+    assert!(place.restore(None).unwrap() == later.state);
+}
+
+#[test]
+fn a_lost_object_is_not_needed_once_its_values_are_overwritten_or_deleted() {
+    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 1));
+    (0..3).for_each(|n| cluster.write_large(&[n], Some(vec![n; 300])));
+    cluster.checkpoint();
+    // This checkpoint has the IDs, and the next only the values, as after a compaction.
+    cluster.write_large(&[0], None);
+    cluster.write_large(&[1], Some(vec![7; 300]));
+    let written = std::mem::take(&mut cluster.changes[0]).to_vec();
+    for kind in [kind::VALUE_ID, kind::FIELD, kind::ENTITY] {
+        for (key, value) in written.iter().filter(|(key, _)| key[0] == kind) {
+            cluster.write(0, key.clone(), value.clone());
+        }
+        cluster.checkpoint();
+    }
+    let (lost, place) = ("v000001-w000-e000000000003.checkpoint", Place::default());
+    block_on(cluster.store.delete(lost)).unwrap();
+    let mut scrub = cluster.writers[0].scrub(0);
+    let mut mend = |cluster: &mut Cluster| {
+        for _ in 0..100 {
+            block_on(scrub.step()).unwrap();
+            block_on(scrub.mend()).unwrap();
+        }
+        cluster.checkpoint();
+    };
+    mend(&mut cluster);
+    assert!(place.take(&cluster).unwrap_err().to_string().contains(lost));
+
+    cluster.write_large(&[1], Some(vec![8; 300]));
+    cluster.checkpoint();
+    place.take(&cluster).unwrap();
+    assert!(place.restore(None).unwrap() == cluster.state);
+    mend(&mut cluster);
+    assert!(cluster.load_newest().unwrap() == cluster.state);
+}
+
+/// The time jumps from 300 to 1000, and a restore takes it back. The last backup is of `end`.
+fn place_with_an_undone_jump(end: u64) -> Place {
+    let (mut cluster, place) = (cluster_with(1, 0), Place::default());
+    let mut follow = |skipped, times: std::ops::RangeInclusive<u64>| {
+        cluster.epoch += skipped;
+        for time in times.step_by(10) {
+            cluster.checkpoint();
+            place.follow(&cluster, None, time).unwrap();
+        }
+    };
+    follow(0, 10..=300);
+    follow(0, 1000..=1990);
+    follow(1 << 40, 310..=end);
+    place
+}
+
+#[test]
+fn a_moment_is_found_after_a_restore_has_set_the_time_back() {
+    let backups = place_with_an_undone_jump(1100).backups();
+    for (time, number) in [(205, 20), (505, 150), (1055, 205), (1505, 81)] {
+        let found = block_on(backups.open_near(time, Duration::from_micros(10))).unwrap();
+        assert_eq!(found.name.number, number, "at {time}");
+    }
+}
+
+#[test]
+fn backups_that_are_dated_in_the_future_do_not_stop_the_retention() {
+    let backups = place_with_an_undone_jump(600).backups();
+    let prune = |micros| block_on(backups.prune(Keep::For(Duration::from_micros(micros)))).unwrap();
+    assert_eq!(prune(400).backups, 19);
+    prune(100);
+    assert_eq!(block_on(backups.list()).unwrap().len(), 11);
+}
+
+#[test]
+fn a_restored_cluster_is_ahead_of_every_backup_whatever_the_clock_says() {
+    let (mut cluster, place) = (cluster_with(1, 0), Place::default());
+    let (first, _) = place.take(&cluster).unwrap();
+    cluster.epoch += 1 << 40;
+    cluster.checkpoint();
+    let (last, _) = place.take(&cluster).unwrap();
+    let (backups, target) = (place.backups(), Place::default().snapshots());
+    let restored = block_on(backups.restore(&first, &target, 7, || 1000)).unwrap();
+    assert_eq!(last.name.check_precedes(&restored), Ok(()));
+    assert_eq!(last.name.check_precedes(&first.point), Err(BackupError::OtherHistory(last.name)));
+}
+
+#[test]
+fn a_moment_finds_no_backup_among_those_of_a_time_that_stood_still() {
+    let (mut cluster, place) = (cluster_with(1, 0), Place::default());
+    for time in [10, 20, 20, 20, 90] {
+        cluster.checkpoint();
+        place.follow(&cluster, None, time).unwrap();
+    }
+    let near =
+        |time| block_on(place.backups().open_near(time, Duration::ZERO)).map(|it| it.name.number);
+    assert!(matches!([15, 25, 95].map(near), [Ok(1), Err(BackupError::Undated(_)), Ok(5)]));
+}
+
+#[test]
+fn no_backup_is_the_newest_where_an_original_went_on_after_its_restored_copy() {
+    let (original, mut copy, place) = (cluster_with(3, 1), cluster_with(2, 2), Place::default());
+    copy.epoch += 1 << 40;
+    copy.checkpoint();
+    place.follow(&copy, None, 10).unwrap();
+    place.follow(&original, None, 20).unwrap();
+    assert!(matches!(place.restore(None), Err(BackupError::TwoHistories { .. })));
+    assert!(place.restore(Some(2)).unwrap() == original.state);
 }

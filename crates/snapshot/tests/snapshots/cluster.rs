@@ -111,6 +111,15 @@ impl Cluster {
         };
     }
 
+    /// Writes a large value of partition 0 with its ID, as the engine does.
+    pub(crate) fn write_large(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        let id = |it: &Vec<u8>| {
+            [&(it.len() as u32).to_le_bytes()[..], blake3::hash(it).as_bytes()].concat()
+        };
+        self.write(0, [b"h", key].concat(), value.as_ref().map(id));
+        self.write(0, [b"f", key].concat(), value);
+    }
+
     pub(crate) fn stage(&mut self) -> Vec<Staged> {
         self.epoch += 1;
         self.changes.iter_mut().for_each(|changes| changes.time = self.time);

@@ -8,6 +8,7 @@ mod damage;
 mod expiry;
 mod identity;
 mod model;
+mod overlap;
 mod purge;
 mod repair;
 mod reply_lookup;

@@ -179,3 +179,45 @@ fn a_flipped_bit_does_not_make_the_store_that_of_another_cluster() {
     let other = block_on(cluster.snapshots.check_claim(Secret::new(0x11111)));
     assert!(matches!(other, Err(Error::Foreign { .. })));
 }
+
+#[test]
+fn a_scrub_repairs_the_parity_itself() {
+    let mut cluster = cluster(Tuning::DEFAULT, 1);
+    let (sound, mut scrub) = (read(&cluster.store.objects, FIRST), cluster.writers[0].scrub(0));
+    let marks = Vec::from_iter(memchr::memmem::find_iter(&sound, "EWPARITY"));
+    let parity = marks[0]..marks[2] + 8;
+    for at in parity.clone().rev().step_by(61) {
+        damage(&cluster.store.objects, FIRST, &sound, [at]);
+        assert!(round(&mut scrub) && read(&cluster.store.objects, FIRST) == sound, "at {at}");
+    }
+
+    // Without either table, its segments move to another object.
+    damage(&cluster.store.objects, FIRST, &sound, parity);
+    assert!(round(&mut scrub) && scrub.loss().is_none());
+    block_on(scrub.mend()).unwrap();
+    cluster.checkpoint();
+    block_on(cluster.store.delete(FIRST)).unwrap();
+    assert!(!round(&mut scrub) && cluster.load_newest().unwrap() == cluster.state);
+}
+
+#[test]
+fn a_scrub_keeps_its_place_through_views_that_are_shorter_than_a_round() {
+    for damaged in 1..=6 {
+        let mut cluster = Cluster::new(Tuning::DEFAULT, Placement::even(1, 1));
+        for key in 0..6 {
+            cluster.write(0, vec![kind::ENTITY, key], Some(vec![key]));
+            cluster.checkpoint();
+        }
+        let name = format!("v000001-w000-e{damaged:012}.checkpoint");
+        let sound = read(&cluster.store.objects, &name);
+        damage(&cluster.store.objects, &name, &sound, [0]);
+        for key in 6..12 {
+            let mut scrub = cluster.writers[0].scrub(0);
+            (0..2).for_each(|_| _ = block_on(scrub.step()).unwrap());
+            cluster.write(0, vec![kind::ENTITY, key], Some(vec![key]));
+            cluster.checkpoint();
+            cluster.change_view(Placement::even(1, 1));
+        }
+        assert!(read(&cluster.store.objects, &name) == sound, "{name}");
+    }
+}

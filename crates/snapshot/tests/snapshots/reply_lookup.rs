@@ -1,7 +1,7 @@
 //! Old replies stay in the store, and are found there.
 
 use epochwright_engine::{Partition, Placement, ReplyLookup, Reservation};
-use epochwright_snapshot::Tuning;
+use epochwright_snapshot::{ObjectStore, Tuning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -85,4 +85,34 @@ fn a_load_reads_hashes_and_leaves_the_replies() {
     assert_eq!(loaded.iter().map(Partition::old_ids).sum::<usize>(), ROUNDS * EACH_ROUND);
     assert!(loaded.iter().all(|partition| partition.reply_bytes() == 0));
     assert!(cluster.store.traffic.lock().read < cluster.live_bytes() / 10);
+}
+
+#[test]
+fn a_lost_object_costs_only_its_own_replies() {
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    for n in 0..3 {
+        cluster.write(0, [b"r", &id(n)[..]].concat(), Some(reply(n)));
+        cluster.checkpoint();
+    }
+    retry(|| cluster.store.delete("v000001-w000-e000000000002.checkpoint")).unwrap();
+    for n in 0..3 {
+        let ask = || vec![ReplyLookup { id: id(n), ..ReplyLookup::default() }];
+        let found = retry(|| cluster.writers[0].look_up_replies(ask()));
+        assert_eq!(found.ok().map(|it| it[0].reply.clone()), (n != 1).then(|| Some(reply(n))));
+    }
+}
+
+/// A known issue: see journal/bugs/L33.md.
+#[test]
+#[should_panic(expected = "the partition cannot be loaded")]
+fn a_lost_object_of_replies_does_not_stop_a_recovery() {
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    for n in 0..3 {
+        cluster.write(0, [b"r", &id(n)[..]].concat(), Some(reply(n)));
+        cluster.checkpoint();
+    }
+    let load = || cluster.snapshots.load::<Partition>(&cluster.announced[2], &[0]);
+    retry(load).unwrap();
+    retry(|| cluster.store.delete("v000001-w000-e000000000002.checkpoint")).unwrap();
+    assert!(retry(load).is_ok(), "the partition cannot be loaded");
 }

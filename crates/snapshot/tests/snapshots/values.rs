@@ -2,7 +2,7 @@
 
 use epochwright_cluster::ProgressCounter;
 use epochwright_engine::{Absent, Partition, Placement, Secret};
-use epochwright_snapshot::{Check, Error, LoadProgress, Tuning};
+use epochwright_snapshot::{Check, Error, LoadProgress, ObjectStore, Part, Tuning};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::executor::block_on;
@@ -151,6 +151,31 @@ fn a_check_shows_progress_after_each_entry() {
     block_on(snapshots.check(cluster.announced.last().unwrap(), &[0], &check)).unwrap();
     let counts = Vec::from_iter(counts.try_iter());
     assert!(counts.len() == 100 && counts.is_sorted_by(|a, b| a < b), "{counts:?}");
+}
+
+#[test]
+fn an_object_that_is_lost_or_cut_short_costs_only_what_is_gone_until_it_is_put_back() {
+    for (left, gone) in [(None, 3..6), (Some(500), 4..6)] {
+        let mut cluster = Cluster::new(NO_PARITY, Placement::even(1, 1));
+        for n in 0..9 {
+            cluster.write(0, key("f", n), Some(noise(n)));
+            if n % 3 == 2 {
+                cluster.checkpoint();
+            }
+        }
+        let (name, store) = ("v000001-w000-e000000000002.checkpoint", cluster.store.clone());
+        let sound = block_on(store.get(name, Part::Last(u64::MAX))).unwrap();
+        block_on(store.delete(name)).unwrap();
+        left.inspect(|left| block_on(store.objects.put(name, sound.slice(..*left))).unwrap());
+        let spawner = Arc::new(epochwright_snapshot::InlineSpawner);
+        cluster.snapshots = epochwright_snapshot::Snapshots::new(store.clone(), spawner, NO_PARITY);
+        cluster.change_view(Placement::even(1, 1));
+        let is_found =
+            |n| block_on(cluster.writers[0].fetch_value(&absent(n, &noise(n)), true)).is_ok();
+        assert!((0..9).filter(|n| !is_found(*n)).eq(gone));
+        block_on(store.put(name, sound)).unwrap();
+        assert!((0..9).all(is_found));
+    }
 }
 
 fn noise(seed: u32) -> Vec<u8> {
