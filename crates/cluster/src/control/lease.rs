@@ -9,6 +9,8 @@
 //! too. The control log is not trimmed past the newest record of a standing pin, so that also holds
 //! for a worker that starts later. Such a worker learns of recent releases from the checkpoints' cuts.
 
+use std::time::Duration;
+
 use epochwright_engine::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,8 @@ pub(crate) struct Leases {
     standing: Vec<Standing>,
     /// That of the last cut.
     time: u64,
+    /// That time and the worker's own clock, when the leases last [aged](Self::age).
+    aged: (u64, Duration),
 }
 
 struct Standing {
@@ -49,6 +53,8 @@ struct Standing {
     offset: Option<u64>,
     /// The time of the first cut after its record. So a lease does not age while no epoch runs.
     since: Option<u64>,
+    /// How long epochs have run since its record while the cluster's time stood still.
+    standstill: Duration,
 }
 
 /// A command that has recently ended.
@@ -66,7 +72,7 @@ impl Leases {
             self.standing
                 .retain(|it| if is_release { it.lease.id != lease.id } else { it.lease != lease });
             let offset = matches!(lease.purpose, Purpose::Pin(_)).then_some(offset);
-            self.standing.push(Standing { lease, offset, since: None });
+            self.standing.push(Standing { lease, offset, since: None, standstill: Duration::ZERO });
         }
     }
 
@@ -76,7 +82,12 @@ impl Leases {
             let known = self.standing.extract_if(.., |it| it.lease.id == id);
             let since = known.filter_map(|it| it.since).fold(since, u64::max);
             let lease = Lease { id, purpose: Purpose::Released };
-            self.standing.push(Standing { lease, offset: None, since: Some(since) });
+            self.standing.push(Standing {
+                lease,
+                offset: None,
+                since: Some(since),
+                standstill: Duration::ZERO,
+            });
         }
         let ttl = TUNING.views.lease_ttl.as_micros() as u64;
         // A jump, as after a standstill, says nothing of how long a command has been silent.
@@ -84,6 +95,18 @@ impl Leases {
             self.standing.iter_mut().for_each(|it| it.since = None);
         }
         self.standing.retain_mut(|it| time.saturating_sub(*it.since.get_or_insert(time)) < ttl);
+    }
+
+    /// Takes the worker's own clock after a cut, by which leases expire while the cluster's time stands
+    /// still. A long gap between two cuts is an outage, and counts only as a short one.
+    pub(crate) fn age(&mut self, now: Duration) {
+        let (time, then) = std::mem::replace(&mut self.aged, (self.time, now));
+        if time == self.time {
+            self.standing.retain_mut(|it| {
+                it.standstill += now.saturating_sub(then).min(TUNING.views.repeat_interval);
+                it.standstill < TUNING.views.lease_ttl || it.lease.purpose == Purpose::Released
+            });
+        }
     }
 
     /// The releases for a checkpoint's cut of this time, behind which their records may be trimmed.
@@ -126,6 +149,22 @@ impl Leases {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_dead_commands_lease_expires_while_the_time_stands_still() {
+        let (mut leases, lease) =
+            (Leases::default(), Lease { id: 7, purpose: Purpose::Checkpoints });
+        let ttl = TUNING.views.lease_ttl.as_secs();
+        // The worker is frozen for a while, and the command dies in second 1000.
+        for second in (0..100).chain(901..1100) {
+            if second <= 1000 && second % 10 == 0 {
+                leases.read(second, lease.clone());
+            }
+            leases.take_cut(1, &[]);
+            leases.age(Duration::from_secs(second));
+            assert_eq!(leases.want_checkpoints(), second < 999 + ttl, "in second {second}");
+        }
+    }
 
     #[test]
     fn a_worker_that_never_read_a_release_ignores_a_late_lease_all_the_same() {

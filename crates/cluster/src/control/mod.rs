@@ -363,6 +363,13 @@ impl ControlLog {
         self.view.as_ref().map(|_| self.metadata.restored_epoch)
     }
 
+    /// If the cluster was restored, a time by which all that the backup holds had happened, in milliseconds
+    /// since 1970. A restore by an earlier release recorded only its own machine's clock, as its epoch.
+    pub fn restored_time_millis(&self) -> Option<u64> {
+        let epoch = self.restored_epoch().filter(|epoch| *epoch > 0)?;
+        Some(Some(self.metadata.restored_time.div_ceil(1000)).filter(|it| *it > 0).unwrap_or(epoch))
+    }
+
     /// The schema history of the newest checkpoint.
     pub fn schema(&self) -> &SchemaHistory {
         &self.metadata.schema

@@ -114,6 +114,9 @@ pub struct CheckpointMetadata {
     pub(super) topic_ends: TopicEnds,
     pub(super) topics: TopicLedger,
     pub(super) restored_epoch: Epoch,
+    /// The cluster's time in the backup that was restored, in microseconds since 1970.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) restored_time: u64,
     pub(crate) releases: Vec<lease::Release>,
     /// Only in cuts of the earlier format, which kept the number of machines here.
     #[serde(rename = "voters", skip_serializing_if = "is_default")]

@@ -78,6 +78,7 @@ impl RestorePoint {
             metadata: CheckpointMetadata {
                 schema,
                 restored_epoch: self.epoch,
+                restored_time: self.time,
                 ..Default::default()
             },
             ..Cut::default()
@@ -114,6 +115,14 @@ mod tests {
         assert!(log.accept(1, &ControlRecord::View(View { number: 2, ..first_view() })));
         assert!(!log.accept(2, &point().first_record(1)));
         assert_eq!((log.checkpoint(), log.restored_epoch()), (None, Some(0)));
+    }
+
+    #[test]
+    fn the_backups_time_is_kept_whatever_the_restoring_clock_shows() {
+        let (mut log, point) = (ControlLog::default(), RestorePoint { time: 9_000_000, ..point() });
+        assert!(log.accept(0, &point.first_record(1)));
+        assert_eq!(log.restored_time_millis(), Some(9000));
+        assert_eq!(log.metadata(1005).restored_time, point.time);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_engine::Topic;
+use epochwright_engine::{Epoch, Topic};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::TUNING;
@@ -24,6 +24,9 @@ use crate::tuning::TUNING;
 const AGE_NOTES: usize = 4096;
 /// The fewest and the most that one topic gets. With 72, a day's retention is 20 minutes late.
 const AGE_NOTES_OF_A_TOPIC: [usize; 2] = [2, 72];
+/// A topic keeps the fences of this many purges. An older one matters only for repeats that arrived
+/// before the next, and that none of the later purges has dropped.
+const FENCES: usize = 8;
 /// The most that events age from one cut to the next. It is over twice the gap between idle epochs.
 const MAX_AGING_MICROS: u64 = 1_000_000;
 
@@ -67,6 +70,12 @@ pub struct TopicRecord {
     ages: Vec<(u64, Vec<u64>)>,
     #[serde(rename = "_4")]
     pub loss: Option<Loss>,
+    /// Epochs, each with ends before which the topic had every event of all earlier epochs. Oldest first.
+    #[serde(rename = "_5", skip_serializing_if = "Vec::is_empty")]
+    fences: Vec<(Epoch, Vec<u64>)>,
+    /// It has taken the place of a topic that was lost, so its first event is not the first of its name.
+    #[serde(rename = "_6", skip_serializing_if = "std::ops::Not::not")]
+    pub follows_loss: bool,
 }
 
 /// How a log can lack events that were not dropped.
@@ -190,6 +199,21 @@ impl TopicRecord {
 
     pub fn start(&self, partition: usize) -> u64 {
         self.starts.get(partition).map_or(0, |(start, _)| *start)
+    }
+
+    /// Notes that every event from before `epoch` is before these `ends`. A late append may still
+    /// repeat one, which must not bring it back once it has been purged.
+    pub fn fence(&mut self, epoch: Epoch, ends: Vec<u64>) {
+        if self.fences.last().is_none_or(|(newest, _)| *newest < epoch) {
+            self.fences.push((epoch, ends));
+            self.fences.drain(..self.fences.len().saturating_sub(FENCES));
+        }
+    }
+
+    /// An event at this offset is a late repeat if it is from before the returned epoch.
+    pub fn fence_at(&self, partition: usize, offset: u64) -> Option<Epoch> {
+        let mut fences = self.fences.iter();
+        fences.rfind(|(_, ends)| ends.get(partition) <= Some(&offset)).map(|(epoch, _)| *epoch)
     }
 
     /// Whether the log starts later than this record. A record that is out of date may say so wrongly.

@@ -58,7 +58,7 @@ pub struct View {
     /// By partition, the member that should keep a standby of it. It is empty if there is only one member.
     #[serde(default)]
     pub standbys: Vec<WorkerIndex>,
-    /// It evicts workers for a fault of their machine or network, so no input is suspected.
+    /// It evicts workers for a fault of their machine or network, or ones that died before any call ran. So no input is suspected.
     #[serde(default)]
     pub follows_outage: bool,
 }

@@ -39,12 +39,20 @@ pub(super) struct Change {
 impl Change {
     /// Whether it evicts workers without any sign that a process has ended or hung, which is all that
     /// input can do. A large process is silent for a while as it dies, so a new one is such a sign too.
+    ///
+    /// Nor has input ended a process if no member has begun to run in this view.
     pub(super) fn is_for_outage(&self, health: &ClusterHealth<'_>, probation: &Probation) -> bool {
         let Reason::Eviction(evicted) = &self.reason else { return false };
+        let has_not_run = |member| {
+            let condition = health.last_heartbeat(member).map(|it| it.condition);
+            condition.is_some_and(|it| it.view < health.number || it.is_redoing())
+        };
         let is_old =
             |it: &Member| probation.was_evicted(it) || probation.is_resting(it.incarnation);
-        evicted.iter().all(|(_, fault)| ![Fault::Dead, Fault::ENGINE].contains(fault))
-            && health.spares_of(health.version).all(is_old)
+        let faults = || evicted.iter().map(|(_, fault)| *fault);
+        (faults().all(|it| it == Fault::Dead) && health.members.iter().all(has_not_run))
+            || (faults().all(|it| ![Fault::Dead, Fault::ENGINE].contains(&it))
+                && health.spares_of(health.version).all(is_old))
     }
 }
 

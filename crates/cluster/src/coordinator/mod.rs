@@ -87,8 +87,8 @@ pub struct Coordinator {
     has_seen_live_cut: bool,
     /// The view that made the last cut.
     last_running: Option<View>,
-    /// The last request for an upgrade, and when it was read.
-    upgrade: Option<(Upgrade, Duration)>,
+    /// The requests for upgrades in the order in which they began, and when each was last read.
+    upgrades: Vec<(Upgrade, Duration)>,
     heartbeats: HeartbeatTable,
     detector: Detector,
     relief: Relief,
@@ -120,7 +120,7 @@ impl Coordinator {
             has_seen_live_record: false,
             has_seen_live_cut: false,
             last_running: None,
-            upgrade: None,
+            upgrades: Vec::new(),
             heartbeats: HeartbeatTable::default(),
             detector: Detector::default(),
             relief: Relief::default(),
@@ -166,9 +166,8 @@ impl Coordinator {
             | ControlRecord::Lease(_) => {
                 return;
             }
-            ControlRecord::Upgrade(upgrade) => {
-                return self.upgrade = is_live.then_some((*upgrade, now));
-            }
+            ControlRecord::Upgrade(upgrade) if is_live => return self.read_request(now, *upgrade),
+            ControlRecord::Upgrade(_) => return,
             ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.log.view()),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();

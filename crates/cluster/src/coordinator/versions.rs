@@ -19,7 +19,8 @@ impl Coordinator {
         health: &ClusterHealth<'_>,
     ) -> Option<u64> {
         let count = |version: &u64| health.spares_of(*version).count();
-        let requested = self.requested(now).filter(|it| it.is_stopped).map(|it| it.to);
+        let requested =
+            self.requested(now).find(|it| it.is_stopped && count(&it.to) > 0).map(|it| it.to);
         let allows_any = self.log.version().is_none_or(is_source_version)
             || (self.settings.starts_any_version && !self.has_seen_live_cut);
         let commonest = health.spares.iter().map(|spare| spare.member.version).max_by_key(count);
@@ -27,21 +28,25 @@ impl Coordinator {
         candidates.into_iter().flatten().find(|version| count(version) > 0)
     }
 
-    /// A view of the requested version, once enough of its workers are `ready` to join.
+    /// A view of the first requested version of which enough workers are `ready` to join.
     pub(super) fn upgrade(
         &self,
         now: Duration,
         health: &ClusterHealth<'_>,
         ready: &[&Member],
     ) -> Option<Change> {
-        let Upgrade { to, workers, .. } = self.requested(now).filter(|_| self.is_settled())?;
-        let members = Vec::from_iter(ready.iter().copied().filter(|it| it.version == to).cloned());
-        let wanted = workers.map_or(health.members.len(), usize::from).max(1);
-        (members.len() >= wanted).then_some(Change {
-            members,
-            reason: Reason::Upgrade,
-            delay: TUNING.views.resize_delay,
-        })
+        self.requested(now).filter(|_| self.is_settled()).find_map(
+            |Upgrade { to, workers, .. }| {
+                let members =
+                    Vec::from_iter(ready.iter().copied().filter(|it| it.version == to).cloned());
+                let wanted = workers.map_or(health.members.len(), usize::from).max(1);
+                (members.len() >= wanted).then_some(Change {
+                    members,
+                    reason: Reason::Upgrade,
+                    delay: TUNING.views.resize_delay,
+                })
+            },
+        )
     }
 
     /// Returns to the old workers if the view of a new version fails before its first cut. They
@@ -64,9 +69,20 @@ impl Coordinator {
         })
     }
 
-    fn requested(&self, now: Duration) -> Option<Upgrade> {
-        let (upgrade, read) = self.upgrade?;
-        let applies = self.log.version() == Some(upgrade.from) && upgrade.from != upgrade.to;
-        (applies && now - read < TUNING.views.request_ttl).then_some(upgrade)
+    /// Several commands may repeat their requests at once, so one never displaces another's.
+    pub(super) fn read_request(&mut self, now: Duration, upgrade: Upgrade) {
+        self.upgrades.retain(|(_, read)| now - *read < TUNING.views.request_ttl);
+        let is_same = |it: Upgrade| Upgrade { is_stopped: upgrade.is_stopped, ..it } == upgrade;
+        match self.upgrades.iter_mut().find(|(it, _)| is_same(*it)) {
+            Some(known) => *known = (upgrade, now),
+            None => self.upgrades.push((upgrade, now)),
+        }
+    }
+
+    fn requested(&self, now: Duration) -> impl Iterator<Item = Upgrade> {
+        self.upgrades.iter().filter_map(move |&(upgrade, read)| {
+            let applies = self.log.version() == Some(upgrade.from) && upgrade.from != upgrade.to;
+            (applies && now - read < TUNING.views.request_ttl).then_some(upgrade)
+        })
     }
 }

@@ -77,6 +77,14 @@ pub struct Condition {
     pub checkpoint: Option<CheckpointPart>,
 }
 
+impl Condition {
+    /// Whether it recovers, and has sent no step after which any member could run a call.
+    pub(crate) fn is_redoing(&self) -> bool {
+        matches!(self.activity, Activity::Loading | Activity::Replaying)
+            && self.sent.is_none_or(|(step, _)| step.epoch == 0)
+    }
+}
+
 /// What one worker has heard of another, by pinging it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeReport {

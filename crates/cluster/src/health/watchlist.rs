@@ -25,19 +25,26 @@ pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
 }
 
 /// The probers of a member, evenly spaced around the view. They are in other zones, or else on other machines.
+/// They are in different zones if there are enough, since one zone's reports alone are weak evidence.
 fn remote_probers(
     members: &[Member],
     place: usize,
     has_zones: bool,
 ) -> impl Iterator<Item = &Member> {
     let member = &members[place];
+    let mut previous: Option<&Member> = None;
     (1..=REMOTE_PROBERS).filter_map(move |nth| {
         let first = place + members.len() * nth / (REMOTE_PROBERS + 1);
         let onwards = (first..first + members.len()).map(|other| &members[other % members.len()]);
         let is_remote = |other: &&Member| other.machine() != member.machine();
         let is_far =
             |other: &&Member| (!has_zones || other.zone != member.zone) && is_remote(other);
-        onwards.clone().find(is_far).or_else(|| onwards.clone().find(is_remote))
+        let mut far = onwards.clone().filter(is_far);
+        let taken = previous.filter(|_| has_zones);
+        previous = (taken.and_then(|taken| far.clone().find(|other| other.zone != taken.zone)))
+            .or_else(|| far.next())
+            .or_else(|| onwards.clone().find(is_remote));
+        previous
     })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A call belongs to the *flow* of its entity if that entity has a large part of all calls, and
 //! otherwise to the flow of its function. So the calls for a hot key form one flow, whether they
-//! name that entity or reach it inside the transaction.
+//! name that entity or reach it inside the transaction. Each [`Client`] has flows of its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use epochwright_engine::{Action, Batch};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::Client;
 
 /// An entity with this part of all calls is a flow of its own.
 const HOT_SHARE: f64 = 0.125;
@@ -32,13 +34,21 @@ const PART_BYTES: usize = 64;
 pub struct Flows {
     pub entity: Flow,
     pub function: Flow,
+    pub client: Client,
 }
 
 impl Flows {
     pub fn of(entity: &str, key: &str, function: &str) -> Self {
         let seed = xxh3_64(entity.as_bytes());
         let hash = |name: &str, seed| xxh3_64_with_seed(name.as_bytes(), seed) as Flow;
-        Self { entity: hash(key, seed), function: hash(function, !seed) }
+        Self { entity: hash(key, seed), function: hash(function, !seed), client: Client(0) }
+    }
+
+    /// The same flows, for the calls of this client.
+    #[must_use]
+    pub fn of_client(self, client: Client) -> Self {
+        let mask = Flow::from(self.client.0 ^ client.0);
+        Self { entity: self.entity ^ mask, function: self.function ^ mask, client }
     }
 }
 
@@ -59,7 +69,9 @@ pub struct Waiting {
 #[derive(Clone)]
 pub(super) struct Group {
     pub(super) flow: Flow,
+    /// The same for all clients, as its cost is.
     pub(super) function: Flow,
+    pub(super) client: Client,
     pub(super) calls: VecDeque<Range<usize>>,
 }
 
@@ -87,16 +99,20 @@ impl Waiting {
             return;
         }
         let calls = self.batch.located().map(|(request, bytes)| match request.action {
-            Action::Run(call) => (Flows::of(call.entity, call.key, call.function), bytes),
-            _ => (Flows { entity: NO_FLOW, function: NO_FLOW }, bytes),
+            Action::Run(call) => {
+                let flows = Flows::of(call.entity, call.key, call.function);
+                (flows.of_client(Client::of_ticket(request.ticket)), bytes)
+            }
+            _ => (Flows { entity: NO_FLOW, function: NO_FLOW, client: Client(0) }, bytes),
         });
         let (calls, mut groups) = (Vec::from_iter(calls), BTreeMap::<_, VecDeque<_>>::new());
         let hot = entities.count(&calls);
-        for (Flows { entity, function }, bytes) in calls {
+        for (flows @ Flows { entity, function, client }, bytes) in calls {
             let flow = if hot.contains(&entity) { entity } else { function };
-            groups.entry((flow, function)).or_default().push_back(bytes);
+            let function = flows.of_client(Client(0)).function;
+            groups.entry((flow, function, client)).or_default().push_back(bytes);
         }
-        let group = |((flow, function), calls)| Group { flow, function, calls };
+        let group = |((flow, function, client), calls)| Group { flow, function, client, calls };
         self.groups = groups.into_iter().map(group).collect();
     }
 

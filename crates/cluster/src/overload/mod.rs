@@ -19,7 +19,8 @@
 //!
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
 //! queues are shed. Each reply names its flow, and the gateway then throttles that flow. A flow's
-//! queue does not count while the cluster spends far more on another function, since it may be one batch.
+//! queue does not count while the cluster spends far more on another function or on another
+//! [client](Client), since it may be one batch.
 //!
 //! **One overloaded flow.** If a flow is offered several times what it gets while others get all
 //! that they ask for, it has little to lose. Its part of each epoch is then kept small, unless those
@@ -29,6 +30,7 @@
 //! The cut names the calls that an epoch took, and its plan names those that were shed. So a replay
 //! needs none of this.
 
+mod clients;
 mod flows;
 mod size;
 mod usage;
@@ -36,6 +38,7 @@ mod usage;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use clients::Client;
 use epochwright_engine::{Batch, Trend};
 pub use flows::{Flow, Flows, Waiting};
 use flows::{HotEntities, NO_FLOW};
@@ -171,7 +174,9 @@ impl Scheduler {
             // Rates leave out calls that never run, and those too can fill a queue.
             let is_stuck = now - record.read_at > sizer.tuning.hopeless_wait / 2;
             for group in &record.groups {
-                if sizer.has_high_rate(group.function) || is_stuck && !group.calls.is_empty() {
+                if sizer.has_high_rate(group.function, group.client)
+                    || is_stuck && !group.calls.is_empty()
+                {
                     counted.insert(group.flow);
                 }
                 let work = group.calls.len() as f64 * sizer.weight(group.function);
@@ -242,6 +247,7 @@ impl Scheduler {
                 let calls = group.calls.len().min((*share / weight).ceil() as usize);
                 *share -= calls as f64 * weight;
                 usage.started += calls as u64;
+                *usage.chosen.entry((group.function, group.client)).or_default() += calls as u64;
                 if longest != NO_FLOW && ![longest, NO_FLOW].contains(&group.flow) {
                     usage.other_calls += calls as u64;
                 }

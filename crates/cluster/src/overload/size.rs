@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Flow, HEAVY_SHARE, Tuning, Usage};
+use super::{Client, Flow, HEAVY_SHARE, Tuning, Usage};
 
 /// The busiest worker's time for the calls in progress is at least [`Tuning::min_work`]. It is at most
 /// this, plus an epoch's wait for the network.
@@ -22,6 +22,9 @@ pub(super) const KEPT: f64 = 0.875;
 
 /// What any call costs beyond its runs, in seconds.
 const MIN_COST: f64 = 0.5e-6;
+/// A function's calls count as at most this many times dearer than usual, until a second epoch agrees.
+/// One stall of a worker would otherwise make a quiet function look like a flood.
+const MAX_COST_JUMP: f64 = 4.0;
 /// The most runs that are charged to one call.
 const MAX_RUNS: f64 = 8.0;
 /// Holding a flood back costs it over half of its goodput, which a few calls' latency is not worth.
@@ -53,6 +56,8 @@ pub struct EpochSizer {
     least_runs: f64,
     /// Averages for each function: the seconds of its runs, and the calls that those finished.
     costs: BTreeMap<Flow, [f64; 2]>,
+    /// The seconds that a call of each function took in the last epoch that had any.
+    last_costs: BTreeMap<Flow, f64>,
     /// Over about the last [`Tuning::hold`]: the calls that ran, those that passed a longer queue
     /// instead, and those that were refused or added to the queues.
     served: f64,
@@ -62,6 +67,8 @@ pub struct EpochSizer {
     /// Over the same time: the seconds spent on each function, and the most of those.
     spent: BTreeMap<Flow, f64>,
     most_spent: f64,
+    /// The same for [`Usage::chosen`].
+    chosen: BTreeMap<Flow, BTreeMap<Client, f64>>,
     /// The part of its time that the cluster has lately worked, or did before a flow was overloaded.
     busy: f64,
     heavy_flows: usize,
@@ -111,11 +118,14 @@ impl EpochSizer {
         for (function, cost) in &usage.costs {
             // Repeated IDs and shed calls run without finishing, which must not make calls look dear.
             let finished = f64::from(cost.finished).max(f64::from(cost.runs) / MAX_RUNS);
-            let [time, calls] = self.costs.entry(*function).or_default();
             let seconds =
                 cost.time.as_secs_f64() + MIN_COST * finished + BYTE_COST * cost.bytes as f64;
-            *self.spent.entry(*function).or_default() += seconds;
-            average(time, seconds);
+            let last = self.last_costs.insert(*function, seconds / finished.max(1.0));
+            let most = last.unwrap_or(f64::INFINITY).max(self.cost(*function)) * MAX_COST_JUMP;
+            let believed = seconds.min(most * finished.max(1.0));
+            let [time, calls] = self.costs.entry(*function).or_default();
+            *self.spent.entry(*function).or_default() += believed;
+            average(time, believed);
             average(calls, finished);
             (usual_cost, ran) = (usual_cost + self.cost(*function) * finished, ran + finished);
             (spent, longest_run) = (spent + seconds, longest_run.max(cost.time / cost.runs.max(1)));
@@ -150,6 +160,13 @@ impl EpochSizer {
         self.excess = self.excess * kept + usage.refused as f64 + growth;
         self.spent.values_mut().for_each(|seconds| *seconds *= kept);
         self.most_spent = self.spent.values().copied().fold(0.0, f64::max);
+        for clients in self.chosen.values_mut() {
+            clients.values_mut().for_each(|calls| *calls *= kept);
+            clients.retain(|_, calls| *calls > 0.01);
+        }
+        for ((function, client), calls) in &usage.chosen {
+            *self.chosen.entry(*function).or_default().entry(*client).or_default() += *calls as f64;
+        }
         self.heavy_flows = usage.heavy_flows;
         if !self.has_excess() {
             let busy = work / (usage.took + idle).as_secs_f64();
@@ -193,8 +210,13 @@ impl EpochSizer {
             && self.other_calls > self.excess * MIN_OTHER_CALLS
     }
 
-    pub(super) fn has_high_rate(&self, function: Flow) -> bool {
-        *self.spent.get(&function).unwrap_or(&0.0) >= self.most_spent * HEAVY_SHARE
+    /// The function's busiest client counts with all of its time, and the others in proportion.
+    pub(super) fn has_high_rate(&self, function: Flow, client: Client) -> bool {
+        let part = self.chosen.get(&function).map_or(1.0, |clients| {
+            let most = clients.values().copied().fold(0.0, f64::max);
+            if most > 0.0 { clients.get(&client).unwrap_or(&0.0) / most } else { 1.0 }
+        });
+        part * self.spent.get(&function).unwrap_or(&0.0) >= self.most_spent * HEAVY_SHARE
     }
 
     fn has_excess(&self) -> bool {

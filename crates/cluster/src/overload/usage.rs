@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_engine::{Cost, Function, FunctionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Flow, Flows, Waiting};
+use super::{Client, Flow, Flows, Waiting};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -32,6 +32,8 @@ pub struct Usage {
     /// The calls a second and the wait that workers with experience expect, for those with none.
     pub(super) expected: Option<(u64, Duration)>,
     pub(super) costs: BTreeMap<Flow, Cost>,
+    /// The calls that readers chose to run when not all fitted, by function and client.
+    pub(super) chosen: BTreeMap<(Flow, Client), u64>,
 }
 
 impl Usage {
@@ -70,6 +72,9 @@ impl Usage {
         self.refused += other.refused;
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.heavy_flows = self.heavy_flows.max(other.heavy_flows);
+        for (whose, calls) in &other.chosen {
+            *self.chosen.entry(*whose).or_default() += calls;
+        }
         for (flow, Cost { time, runs, finished, bytes }) in &other.costs {
             let sum = self.costs.entry(*flow).or_default();
             sum.time += *time;

@@ -273,6 +273,12 @@ impl Worker {
         (*history.view()?.members.first()? == identity.member).then(|| history.log())
     }
 
+    /// The control log, unless it has a view after this one.
+    pub fn control_log_in(&self, view: crate::ViewNumber) -> Option<&crate::ControlLog> {
+        let history = &self.context.history;
+        (history.view()?.number == view).then(|| history.log())
+    }
+
     /// The cluster's version, if this worker is a spare because that is not its own.
     pub fn awaits_upgrade_from(&self) -> Option<u64> {
         let cx = &self.context;

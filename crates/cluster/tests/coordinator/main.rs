@@ -91,6 +91,17 @@ fn an_eviction_clears_the_input_unless_a_process_has_ended_or_started() {
 }
 
 #[test]
+fn a_worker_that_dies_before_its_view_runs_was_not_killed_by_input() {
+    let mut rig = Rig::running(8).quiet();
+    rig.workers[..7].iter_mut().for_each(|it| it.stuck = Some(Activity::Replaying));
+    for (worker, is_cleared) in [(7, false), (6, true), (5, true)] {
+        rig.kill(worker);
+        assert!((0..300).any(|_| rig.run(10) == 1));
+        assert_eq!(rig.view().follows_outage, is_cleared);
+    }
+}
+
+#[test]
 fn overlapping_freezes_evict_no_healthy_worker() {
     for gap in (0..1200).step_by(100) {
         let mut rig = Rig::running(4);

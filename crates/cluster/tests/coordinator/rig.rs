@@ -95,6 +95,8 @@ pub(crate) struct Rig {
     pub(crate) version: u64,
     /// A request that is being repeated.
     pub(crate) upgrade: Option<Upgrade>,
+    /// A second command's request, which comes between those of the first.
+    pub(crate) rival_upgrade: Option<Upgrade>,
     incarnations: u64,
     workers_a_machine: usize,
     /// Machines are dealt over this many zones.
@@ -134,6 +136,7 @@ impl Rig {
             intent: None,
             version: 0,
             upgrade: None,
+            rival_upgrade: None,
             incarnations: 0,
             workers_a_machine: usize::MAX,
             zones: None,
@@ -278,7 +281,7 @@ impl Rig {
             if is_round && is_whole {
                 self.cut(None);
             }
-            if let Some(upgrade) = self.upgrade.filter(|_| is_round) {
+            if let Some(upgrade) = if is_round { self.upgrade } else { self.rival_upgrade } {
                 self.append(ControlRecord::Upgrade(upgrade));
             }
             (0..self.coordinators.len()).for_each(|coordinator| self.poll(coordinator));

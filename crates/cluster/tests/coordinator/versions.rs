@@ -25,6 +25,37 @@ fn workers_of_another_version_wait_until_it_is_requested_and_there_are_enough() 
 }
 
 #[test]
+fn a_request_for_a_version_without_workers_does_not_hold_up_another() {
+    let mut rig = with_new_workers(2);
+    rig.rival_upgrade = Some(Upgrade { to: 2, ..REQUEST });
+    assert_eq!(rig.run(1000), 0);
+    rig.upgrade = Some(REQUEST);
+    assert_eq!((rig.run(3000), rig.members()), (1, vec![2, 3]));
+}
+
+#[test]
+fn a_request_for_a_version_without_workers_does_not_hold_up_a_stopped_cluster() {
+    let mut rig = with_new_workers(2);
+    (0..2).for_each(|index| rig.kill(index));
+    rig.rival_upgrade = Some(Upgrade { to: 2, is_stopped: true, ..REQUEST });
+    assert_eq!(rig.run(30_000), 0);
+    rig.upgrade = Some(Upgrade { is_stopped: true, ..REQUEST });
+    assert_eq!((rig.run(5000), rig.members()), (1, vec![2, 3]));
+}
+
+#[test]
+fn of_two_requests_at_once_only_the_first_is_carried_out() {
+    let mut rig = with_new_workers(2);
+    rig.version = 2;
+    (4..6).for_each(|index| rig.start(index));
+    rig.run(10_000);
+    rig.upgrade = Some(REQUEST);
+    assert_eq!(rig.run(100), 0);
+    rig.rival_upgrade = Some(Upgrade { to: 2, ..REQUEST });
+    assert_eq!((rig.run(10_000), rig.members()), (1, vec![2, 3]));
+}
+
+#[test]
 fn a_request_expires() {
     let mut rig = with_new_workers(0);
     rig.upgrade = Some(Upgrade { workers: Some(1), ..REQUEST });

@@ -75,3 +75,44 @@ fn returns_need_no_load_and_keep_standbys_even() {
         assert!(counts.iter().all(|count| (75..=96).contains(count)), "{counts:?}");
     }
 }
+
+/// Cuts a zone off from each other machine in turn, over `millis`. The first coordinator is in that zone,
+/// and keeps the log. Returns the members after that.
+fn cut_off_in_turn(zone: usize, order: &[usize], millis: u64) -> Vec<usize> {
+    let mut rig = Rig::running_in_zones(18, 3, Some(3)).quiet();
+    let inside = (0..18).filter(|worker| worker / 3 % 3 == zone).map(Node::Worker);
+    let inside = Vec::from_iter(inside.chain([Node::Coordinator(0)]));
+    let machines = (0..6).filter(|machine| machine % 3 != zone);
+    let machines = machines.map(|it| Vec::from_iter((3 * it..3 * it + 3).map(Node::Worker)));
+    let outside = Vec::from_iter(machines.chain([vec![Node::Coordinator(1)]]));
+    for &machine in order {
+        rig.separate(&inside, &outside[machine]);
+        rig.run(millis / 4);
+    }
+    rig.run(1500);
+    rig.members()
+}
+
+#[test]
+fn a_zone_that_is_cut_off_machine_by_machine_takes_only_its_own_workers() {
+    let digits = (0..5_usize.pow(5)).map(|n| [1, 5, 25, 125, 625].map(|unit| n / unit % 5));
+    let orders = digits.filter(|order| (0..5).all(|machine| order.contains(&machine)));
+    let wrong = orders.enumerate().filter(|(case, order)| {
+        let (zone, millis) = (case % 3, [200, 600, 1000, 1800][case / 3 % 4]);
+        cut_off_in_turn(zone, order, millis)
+            != Vec::from_iter((0..18).filter(|worker| worker / 3 % 3 != zone))
+    });
+    let wrong = Vec::from_iter(wrong);
+    assert!(wrong.is_empty(), "{} of 120 orders: {wrong:?}", wrong.len());
+}
+
+#[test]
+fn one_of_two_zones_goes_if_only_the_links_between_them_stay_broken() {
+    let mut rig = small_rig();
+    let zone = |zone| Vec::from_iter((zone..12).step_by(3).map(Node::Worker));
+    rig.separate(&zone(0), &zone(1));
+    rig.run(3000);
+    let members = rig.members();
+    let left = [0, 1, 2].map(|zone| members.iter().filter(|it| *it % 3 == zone).count());
+    assert!(left == [4, 0, 4] || left == [0, 4, 4], "{members:?}");
+}

@@ -78,6 +78,7 @@ impl Runner for World {
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
                         .map_or(Duration::MAX, Duration::from_millis),
+                    unsaved_output_bytes: 0,
                     ..Settings::default()
                 };
                 let application = Arc::new(Counter::new(version, stride));

@@ -160,6 +160,7 @@ impl Detector {
     /// Whether a member may be about to be evicted as unreachable.
     pub(super) fn suspects_a_link(&self) -> bool {
         self.suspects.keys().any(|(_, symptom)| symptom.evidence <= Evidence::BrokenLink)
+            || self.since.keys().any(|(_, symptom)| symptom.evidence == Evidence::DisputedLink)
     }
 
     /// What this worker may be about to be evicted for.

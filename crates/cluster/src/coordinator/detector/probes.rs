@@ -1,6 +1,6 @@
 //! The symptoms that pings and probes show. They are found quickly, and on spares too.
 //!
-//! None relies only on what the coordinator itself hears.
+//! None relies only on what the coordinator itself hears. Nor is one zone quickly believed against another.
 
 use std::time::Duration;
 
@@ -22,8 +22,8 @@ pub(super) fn examine<'a>(
         began: Some(now.saturating_sub(lasted)),
         ..Finding::new(member, Fault::Silent, evidence)
     };
-    for (member, lasted) in ends_of_broken_links(health, dead) {
-        found.push(silent(member, Evidence::BrokenLink, lasted));
+    for (member, evidence, lasted) in ends_of_broken_links(health, dead) {
+        found.push(silent(member, evidence, lasted));
     }
     // Evicting a member in mid-recovery only makes another start the same work again.
     let failed = |member, fault, evidence| {
@@ -62,6 +62,21 @@ fn dead<'a>(health: &ClusterHealth<'a>) -> Vec<&'a Member> {
     unheard().filter(|it| is_refused(it) || (anyone_died && has_died_unseen(it))).collect()
 }
 
+/// Whether the `peers` that have lost a member are all in one other zone, although the view has a third.
+///
+/// While a zone is being cut off, that holds for every healthy member. Its own members soon lose two zones.
+fn is_disputed<'a>(
+    health: &ClusterHealth<'_>,
+    member: &Member,
+    mut peers: impl Iterator<Item = &'a Member>,
+) -> bool {
+    peers.next().is_some_and(|first| {
+        first.zone != member.zone
+            && peers.all(|peer| peer.zone == first.zone)
+            && health.members.iter().any(|it| it.zone != member.zone && it.zone != first.zone)
+    })
+}
+
 /// For how long no process has heard from a running member.
 ///
 /// One lost packet silences a connection for up to 200 ms, so two probers must have gone unanswered. A
@@ -77,6 +92,10 @@ fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
     silences.sort_unstable();
     let lasted =
         lasted.min(*silences.iter().nth_back(1).filter(|it| **it >= TUNING.detection.stall)?);
+    let unanswered = health.reports_on(member).filter(|it| it.1.silence >= TUNING.detection.stall);
+    if is_disputed(health, member, unanswered.map(|(prober, _)| prober)) {
+        return None;
+    }
     let audible = health.members.iter().filter(|other| health.unheard_for(other) < lasted);
     (2 * audible.count() >= health.members.len()).then_some(lasted)
 }
@@ -85,11 +104,12 @@ fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
 ///
 /// A ping needs both directions, so a one-way failure is simply a broken link. The end that the
 /// coordinator cannot hear is evicted first. Next is one that no prober reaches, since gateways would
-/// not reach it either. Then come the end with the most broken links, and the later one in the view.
+/// not reach it either. Then come an end that is not [disputed](is_disputed), the end with the most
+/// broken links, and the later one in the view.
 fn ends_of_broken_links<'a>(
     health: &ClusterHealth<'a>,
     mut gone: Vec<&'a Member>,
-) -> Vec<(&'a Member, Duration)> {
+) -> Vec<(&'a Member, Evidence, Duration)> {
     let mut links = Vec::new();
     for member in health.members {
         // One network failure silences many links, whose timers expire one by one. Waiting for each
@@ -107,12 +127,23 @@ fn ends_of_broken_links<'a>(
     loop {
         links.retain(|(ends, _)| !gone.iter().any(|member| ends.contains(member)));
         let of = |member| links.iter().filter(move |(ends, _)| ends.contains(&member));
+        let is_disputed = |member| {
+            let peers = of(member).flat_map(|(ends, _)| *ends).filter(|end| *end != member);
+            is_disputed(health, member, peers)
+        };
         let worst = (health.members.iter().filter(|member| of(member).next().is_some()))
             .max_by_key(|member| {
-                (!health.is_heard(member), is_unreachable(member), of(member).count())
+                (
+                    !health.is_heard(member),
+                    is_unreachable(member),
+                    !is_disputed(member),
+                    of(member).count(),
+                )
             });
         let Some(worst) = worst else { return ends };
-        ends.extend(of(worst).map(|(_, silence)| (worst, *silence)).max());
+        let evidence =
+            if is_disputed(worst) { Evidence::DisputedLink } else { Evidence::BrokenLink };
+        ends.extend(of(worst).map(|(_, silence)| (worst, evidence, *silence)).max());
         gone = vec![worst];
     }
 }

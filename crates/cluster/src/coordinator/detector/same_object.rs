@@ -9,9 +9,10 @@
 //! then tries the full size, one machine at a time. If it fails, the passes of its machine no longer count.
 //! Nor do those of the other members, since the store may have become busy. So another of them must pass next.
 //!
-//! A worker can also have a fault that no test shows. So suspects that are alone, or alone with their machine,
-//! go without a test. That is a guess. Until a checkpoint shows that it has helped, or those
-//! workers have ended, there is no second guess.
+//! A worker can also have a fault that no test shows. So suspects that hold up a recovery go without a test
+//! if they are alone, or alone with their machine. Those that only hold up a checkpoint do so once it is far
+//! later than slow objects make it, since calls go on meanwhile and a new view begins it again. Both are
+//! guesses. Until a checkpoint shows that one has helped, or those workers have ended, there is no second.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +22,10 @@ use super::testers::{Testers, share_of_budget, with_large_test};
 use crate::coordinator::heartbeats::{ClusterHealth, Entry};
 use crate::tuning::TUNING;
 use crate::{Member, StoreTest, View};
+
+/// How long a checkpoint waits for workers that pass their tests. A view's first takes three requests in a
+/// row, and a slow part of a store can take 40 s for each.
+const UNEXPLAINED_SAVE: Duration = Duration::from_secs(150);
 
 #[derive(Debug, Default)]
 pub(super) struct SameObject {
@@ -94,7 +99,14 @@ impl SameObject {
         let is_alone = suspects.iter().all(|it| it.machine() == machine)
             && (suspects.len() == 1 || health.any_worker(|it| it.member.machine() != machine));
         let lately = now.saturating_sub(TUNING.detection.blocking);
-        if is_alone && !self.guessed.iter().any(|it| health.was_heard_after(*it, lately)) {
+        let mut cases = since.iter().filter(|((_, symptom), _)| symptom.is_about_own_objects());
+        let may_guess = cases.any(|((_, symptom), since)| match symptom.lets_epochs_run() {
+            true => {
+                now >= *since + UNEXPLAINED_SAVE && (is_alone || suspects.len() <= others.len())
+            }
+            false => is_alone,
+        });
+        if may_guess && !self.guessed.iter().any(|it| health.was_heard_after(*it, lately)) {
             return true;
         }
         if works {

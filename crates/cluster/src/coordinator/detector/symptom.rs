@@ -64,6 +64,8 @@ pub(crate) enum Evidence {
     Silence,
     /// A peer's pings go unanswered.
     BrokenLink,
+    /// The same, but all such peers are in one other zone, which may be the one that is being cut off.
+    DisputedLink,
     /// It fails a test that every worker takes.
     Probe,
     /// It gets on, but its machine keeps it from running for much of the time.
@@ -95,6 +97,8 @@ impl Symptom {
             (Evidence::Refusal, _) => Duration::ZERO..=Duration::ZERO,
             (Evidence::Silence, _) => SILENCE..=tuning.broken_link,
             (Evidence::BrokenLink, _) => tuning.broken_link..=tuning.broken_link,
+            // A zone's links do not all fail at once. The later ones show which zone it is.
+            (Evidence::DisputedLink, _) => 3 * tuning.broken_link..=3 * tuning.broken_link,
             // Longer than one stall affects the mean of the pings, and than three CPU probes take.
             (Evidence::Probe, Fault::Slow) => tuning.broken_link..=2 * tuning.blocking,
             // Shorter than the pause between its attempts to load.

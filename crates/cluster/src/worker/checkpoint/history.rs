@@ -1,14 +1,15 @@
 //! The part of the control log that a worker may still need: the cuts from the newest checkpoint
 //! on, those that its replicas have yet to apply, and their views.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use epochwright_engine::{Epoch, PartitionId};
 
+use super::cuts::{AcceptedCut, Backlog, Cuts};
 use crate::control::lease::Leases;
 use crate::control::output::Location;
-use crate::worker::Halt;
+use crate::worker::{Halt, Settings};
 use crate::{
     Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Seal, UnreadableRecord, View,
     ViewNumber,
@@ -18,24 +19,9 @@ use crate::{
 pub(crate) struct History {
     log: ControlLog,
     next_offset: u64,
-    /// Consecutive.
-    cuts: VecDeque<AcceptedCut>,
+    cuts: Cuts,
     views: BTreeMap<ViewNumber, View>,
     pub(crate) leases: Leases,
-}
-
-/// A cut that was read from the control log and accepted, with the size and the offset of its record. Only
-/// this module can make one.
-pub(crate) struct AcceptedCut(Cut, usize, u64);
-
-impl AcceptedCut {
-    pub(crate) fn cut(&self) -> &Cut {
-        &self.0
-    }
-
-    pub(crate) fn offset(&self) -> u64 {
-        self.2
-    }
 }
 
 /// The oldest things that recovery from an announced checkpoint needs.
@@ -101,12 +87,7 @@ impl History {
         Ok(entry)
     }
 
-    fn keep(
-        cuts: &mut VecDeque<AcceptedCut>,
-        record: &ControlRecord,
-        bytes: usize,
-        offset: u64,
-    ) -> Entry {
+    fn keep(cuts: &mut Cuts, record: &ControlRecord, bytes: usize, offset: u64) -> Entry {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
             ControlRecord::View(_) => return Entry::View,
@@ -122,30 +103,34 @@ impl History {
             ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
             ControlRecord::Drain(drain) => return Entry::Drain(*drain),
         };
-        assert!(cuts.back().is_none_or(|last| last.0.epoch + 1 == cut.epoch), "a gap in the cuts");
-        // An accepted cut cannot be taken back, so in production this would stop every worker for good.
-        if cfg!(debug_assertions)
-            && let Some(AcceptedCut(last, ..)) = cuts.back()
-        {
-            cut.assert_follows(last.epoch, last.stamp.time, &last.ends);
-        }
-        cuts.push_back(AcceptedCut(cut.clone(), bytes, offset));
+        cuts.push(cut, bytes, offset);
         cut.checkpoint.as_ref().map_or(Entry::Cut, |it| Entry::Announcement(it.epoch))
     }
 
     /// Drops the cuts that are before both `epoch` and the checkpoint.
     pub(crate) fn forget_before(&mut self, epoch: Epoch) {
-        let first = epoch.min(self.base());
-        while self.cuts.pop_front_if(|accepted| accepted.0.epoch < first).is_some() {}
-        if let Some(AcceptedCut(oldest, ..)) = self.cuts.front() {
+        self.cuts.forget_before(epoch.min(self.base()));
+        if let Some(oldest) = self.cuts.oldest() {
             self.views.retain(|number, _| *number >= oldest.view);
+        }
+    }
+
+    /// Drops a [blank cut](super::cuts) that nothing needs any more. Call it after each record.
+    pub(crate) fn thin_out(&mut self, settings: &Settings) {
+        // After a replay that has differed, even blank epochs run again.
+        if settings.accept_replay_through <= Some(self.base()) {
+            self.cuts.thin_out(settings.unconfirmed_epochs + 1);
         }
     }
 
     /// About the memory that the cuts before `epoch` take.
     pub(crate) fn bytes_before(&self, epoch: Epoch) -> usize {
-        let before = self.cuts.iter().take_while(|accepted| accepted.0.epoch < epoch);
-        before.map(|accepted| size_of_val(accepted) + accepted.1).sum()
+        (self.cuts.backlog_from(0).cut_bytes - self.cuts.backlog_from(epoch).cut_bytes) as usize
+    }
+
+    /// The size of the epochs after the newest checkpoint.
+    pub(crate) fn backlog(&self) -> Backlog {
+        self.cuts.backlog_from(self.base() + 1)
     }
 
     pub(crate) fn view_numbered(&self, number: ViewNumber) -> Option<&View> {
@@ -209,12 +194,21 @@ impl History {
     }
 
     pub(crate) fn accepted(&self, epoch: Epoch) -> Option<&AcceptedCut> {
-        self.cuts.get(epoch.checked_sub(self.cuts.front()?.0.epoch)? as usize)
+        self.cuts.range(epoch..=epoch).next()
     }
 
-    /// The accepted cuts of these epochs, which must not begin before the checkpoint.
+    /// The accepted cuts of these epochs, but for some [blank ones](super::cuts). There are none if the
+    /// first has been forgotten.
+    pub(crate) fn all_accepted(
+        &self,
+        epochs: RangeInclusive<Epoch>,
+    ) -> impl Iterator<Item = &AcceptedCut> {
+        let is_held = self.cuts.oldest().is_some_and(|it| it.epoch <= *epochs.start());
+        self.cuts.range(epochs).take_while(move |_| is_held)
+    }
+
     pub(crate) fn cuts(&self, epochs: RangeInclusive<Epoch>) -> impl Iterator<Item = &Cut> {
-        epochs.map_while(|epoch| self.accepted(epoch)).map(AcceptedCut::cut)
+        self.all_accepted(epochs).map(AcceptedCut::cut)
     }
 
     /// The control log keeps the checkpoint's own cut, for its offsets. A view has at most one
@@ -225,7 +219,7 @@ impl History {
     /// of the announcing epoch cannot, since it began after the checkpoint's cut, and nor can later ones.
     pub(crate) fn trim_point(&self) -> Option<TrimPoint> {
         let checkpoint = self.checkpoint()?.clone();
-        let mut shards = self.accepted(checkpoint.epoch)?.0.ends.clone();
+        let mut shards = self.accepted(checkpoint.epoch)?.cut().ends.clone();
         let outputs = self.cuts(checkpoint.epoch + 1..=Epoch::MAX).flat_map(Cut::logged_outputs);
         let places = outputs.flat_map(|(location, _)| match location {
             Location::Pieces(places) => places,

@@ -1,5 +1,6 @@
 //! When checkpoints are taken, and what a worker keeps of the epochs since the last one.
 
-pub(super) mod history;
+pub(crate) mod cuts;
+pub(crate) mod history;
 pub(super) mod schedule;
 pub(super) mod store_watch;

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use epochwright_engine::Epoch;
 
+use super::cuts::Backlog;
 use crate::CheckpointPart;
 use crate::worker::epoch::status::EpochStatus;
 use crate::worker::{Context, Pressure, Settings};
@@ -35,6 +36,11 @@ const VIEW_AGE_DIVISOR: u32 = 2;
 const MAX_LEASE_GAP: Duration = Duration::from_millis(500);
 /// The time between checkpoints just before an upgrade.
 const HANDOVER_GAP: Duration = Duration::from_millis(25);
+/// More workers than this do not make a recovery quicker, since the log limits it.
+const REDOING_WORKERS: u16 = 5;
+/// With this many epochs after the newest checkpoint, they are as rare as in an idle cluster. A recovery
+/// must read all their cuts within its 30 s.
+const MANY_EPOCHS: u64 = 1_000_000;
 
 #[derive(Default)]
 pub(crate) struct CheckpointSchedule {
@@ -143,14 +149,38 @@ impl CheckpointSchedule {
         self.time_in_flight + self.time_since
     }
 
+    /// Whether input must wait for a checkpoint, for the sake of this worker's memory or of a recovery's time.
+    pub(crate) fn is_full(&self, cx: &Context, workers: u16) -> bool {
+        let (backlog, settings) = (cx.history.backlog(), &cx.settings);
+        let share = backlog.output_bytes / u64::from(workers.min(REDOING_WORKERS));
+        let is_redone_in_time =
+            cx.history.can_be_followed() && share < settings.unsaved_output_bytes;
+        cx.engine.unsaved_bytes() > settings.unsaved_bytes
+            || backlog.cut_bytes > settings.unsaved_cut_bytes
+            || (!is_redone_in_time && self.has_run_too_long(settings))
+    }
+
     /// Whether the unsaved epochs have taken longer than their limit. After an outage of the store, the
     /// checkpoint in flight can hold that much by itself. But the one before it has just got through, so
     /// input goes on for a while instead of waiting for it.
-    pub(crate) fn has_run_too_long(&self, settings: &Settings) -> bool {
+    fn has_run_too_long(&self, settings: &Settings) -> bool {
         let allowance = settings.unsaved_time / CATCH_UP_DIVISOR;
         let follows_outage = self.backlog > allowance.max(settings.checkpoint_gap);
         self.unsaved_time() > settings.unsaved_time
             && !(follows_outage && self.time_since <= allowance)
+    }
+
+    /// The least time between epochs. It matters only while a checkpoint is far overdue.
+    ///
+    /// A recovery reads every cut after the newest checkpoint, and workers hold most of them. With a longer
+    /// gap, the same calls and reads make fewer. It is under 2 ms until a quarter of their room is used.
+    pub(crate) fn least_epoch_gap(&self, backlog: Backlog, settings: &Settings) -> Duration {
+        if self.flight.is_none() {
+            return Duration::ZERO;
+        }
+        let percent = (100 * backlog.epochs / MANY_EPOCHS)
+            .max(100 * backlog.cut_bytes / settings.unsaved_cut_bytes);
+        settings.idle_epoch_gap * (percent.min(100) as u32).pow(4) / 100_u32.pow(4)
     }
 
     pub(crate) fn taken(&mut self, epoch: Epoch, now: Duration) {
@@ -281,6 +311,18 @@ mod tests {
         for reason in reasons {
             assert!(gaps(&Settings::default(), 125, reason).into_iter().max().unwrap() <= 500);
         }
+    }
+
+    #[test]
+    fn epochs_become_rare_only_while_a_checkpoint_is_far_overdue() {
+        let mut schedule = CheckpointSchedule::default();
+        schedule.taken(1, Duration::ZERO);
+        let gap = |epochs, mib: u64| {
+            let backlog = Backlog { epochs, cut_bytes: mib << 20, output_bytes: 0 };
+            schedule.least_epoch_gap(backlog, &Settings::default()).as_millis()
+        };
+        assert_eq!([250_000, 500_000, 9_000_000].map(|epochs| gap(epochs, 0)), [1, 25, 400]);
+        assert_eq!([64, 128, 256].map(|mib| gap(0, mib)), [1, 25, 400]);
     }
 
     #[test]

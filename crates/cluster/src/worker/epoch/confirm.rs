@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{CallReport, Changes, Epoch, GatewayId, PartitionId};
 
-use crate::worker::checkpoint::history::AcceptedCut;
+use crate::worker::checkpoint::cuts::AcceptedCut;
 use crate::worker::{Effect, Halt, Observation};
 
 /// The results of an epoch. Until its cut is accepted, the epoch may still be rolled back.

@@ -10,18 +10,20 @@
 //! Between epochs every read is eligible, since the next epoch cannot end without this worker. The
 //! argument does not depend on any clock.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochwright_engine::Batch;
 
 use crate::ReadBatch;
+use crate::overload::Client;
 use crate::worker::Context;
 
-/// Reads are shed once their queue is larger than this, which bounds its memory.
+/// A client's reads are shed once their queue is larger than this, which bounds its memory. Other
+/// clients then still have a quarter as much.
 const READ_QUEUE_BYTES: usize = 8 << 20;
 /// The time after each step in which reads may begin, so that too many reads cannot stop the
-/// calls.
+/// calls. Between epochs they may use all the time until the next is due.
 const READ_TIME_PER_STEP: Duration = Duration::from_millis(4);
 /// A read is dropped after this long in the queue, since its gateway has given up on it.
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);
@@ -35,6 +37,7 @@ pub(crate) struct ReadQueue {
     /// Each with the time when it arrived.
     batches: VecDeque<(ReadBatch, Duration)>,
     bytes: usize,
+    bytes_by_client: BTreeMap<Client, usize>,
     /// How many of them arrived before the last step was sent.
     eligible: usize,
     /// When the first read since that step began.
@@ -52,10 +55,21 @@ impl ReadQueue {
         while self.batches.front().is_some_and(|(_, arrived)| now - *arrived > MAX_READ_WAIT) {
             self.pop();
         }
-        if self.bytes > READ_QUEUE_BYTES {
-            return cx.engine.shed_reads(&reads.batch);
+        if self.has_room(client(&reads.batch)) {
+            self.push(reads, now);
+        } else {
+            cx.engine.shed_reads(&reads.batch);
         }
+    }
+
+    fn has_room(&self, client: Client) -> bool {
+        let own = self.bytes_by_client.get(&client).unwrap_or(&0);
+        self.bytes + own / 4 <= READ_QUEUE_BYTES + READ_QUEUE_BYTES / 4
+    }
+
+    fn push(&mut self, reads: ReadBatch, now: Duration) {
         self.bytes += reads.batch.bytes();
+        *self.bytes_by_client.entry(client(&reads.batch)).or_default() += reads.batch.bytes();
         self.batches.push_back((reads, now));
     }
 
@@ -65,6 +79,15 @@ impl ReadQueue {
 
     pub(crate) fn step_sent(&mut self, now: Duration) {
         self.last_step_at = now;
+        if self.bytes_by_client.len() > 1 {
+            // All become eligible, so their order is free. Clients take turns.
+            let mut turns = BTreeMap::<Client, usize>::new();
+            let mut batches = Vec::from_iter(self.batches.drain(..).map(|it| {
+                (*turns.entry(client(&it.0.batch)).and_modify(|turn| *turn += 1).or_default(), it)
+            }));
+            batches.sort_by_key(|(turn, _)| *turn);
+            self.batches.extend(batches.into_iter().map(|(_, it)| it));
+        }
         (self.eligible, self.running_since) = (self.batches.len(), None);
     }
 
@@ -89,13 +112,52 @@ impl ReadQueue {
         let may_begin = (self.eligible > 0 || is_between_epochs)
             && reads.view <= cx.history.view_number()
             && self.state_time.is_some_and(|time| time + MAX_READ_CLOCK_AGE >= *arrived)
-            && now - *self.running_since.get_or_insert(now) < READ_TIME_PER_STEP;
+            && (is_between_epochs
+                || now - *self.running_since.get_or_insert(now) < READ_TIME_PER_STEP);
         may_begin.then(|| self.pop())
     }
 
     fn pop(&mut self) -> Batch {
         let (ReadBatch { batch, .. }, _) = self.batches.pop_front().expect("it has a front");
         (self.bytes, self.eligible) = (self.bytes - batch.bytes(), self.eligible.saturating_sub(1));
+        let own = self.bytes_by_client.get_mut(&client(&batch)).expect("the batch was counted");
+        *own -= batch.bytes();
+        if *own == 0 {
+            self.bytes_by_client.remove(&client(&batch));
+        }
         batch
+    }
+}
+
+/// A gateway puts the reads of only one client in a batch.
+fn client(batch: &Batch) -> Client {
+    batch.requests().next().map_or(Client(0), |read| Client::of_ticket(read.ticket))
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_engine::{Action, BatchWriter, GatewayId, Request};
+
+    use super::*;
+
+    #[test]
+    fn one_clients_reads_neither_fill_the_queue_nor_all_go_before_anothers() {
+        let reads = |client: Client| {
+            let mut batch = BatchWriter::new(GatewayId(0));
+            let id = &"a".repeat(16 << 10);
+            batch.push(&Request { ticket: client.ticket(0), id, action: Action::Lookup });
+            ReadBatch { view: 1, batch: Batch::verify(batch.finish().into()).unwrap() }
+        };
+        let (mut queue, heavy, light) = (ReadQueue::default(), Client(1), Client(2));
+        while queue.has_room(heavy) {
+            queue.push(reads(heavy), Duration::ZERO);
+        }
+        assert!(queue.has_room(light));
+        queue.push(reads(light), Duration::ZERO);
+        let step = |_| {
+            queue.step_sent(Duration::ZERO);
+            client(&queue.pop())
+        };
+        assert_eq!([1, 2, 3].map(step), [heavy, light, heavy]);
     }
 }

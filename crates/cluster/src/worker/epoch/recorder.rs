@@ -109,7 +109,11 @@ impl Recorder {
         }
         let encoded = writes.encoded().clone();
         let room = cx.settings.record_bytes / LATE_INLINE_DIVISOR / self.workers;
-        if encoded.len() <= room.min(cx.settings.inline_output_bytes / self.workers) {
+        // Every worker holds the cuts until the next checkpoint, which may be far overdue.
+        let cuts_have_room = cx.history.backlog().cut_bytes < cx.settings.unsaved_cut_bytes / 4;
+        if cuts_have_room
+            && encoded.len() <= room.min(cx.settings.inline_output_bytes / self.workers)
+        {
             return self.add_report(cx, epoch, Some(Output::Inline(encoded)));
         }
         let fed = FedOutput { view: self.view, epoch, writes: writes.clone() };

@@ -55,7 +55,8 @@ enum Stage {
 /// The last epoch that can be reached from `epoch` without a replay.
 fn last_to_redo(cx: &Context, epoch: Epoch) -> Epoch {
     let later = cx.history.cuts(epoch + 1..=Epoch::MAX);
-    epoch + later.take_while(|cut| cut.can_be_redone_by(cx.application())).count() as Epoch
+    let last = later.take_while(|cut| cut.can_be_redone_by(cx.application())).last();
+    last.map_or(epoch, |cut| cut.epoch)
 }
 
 /// Checks, before any replay, that this worker can replay the cuts after the checkpoint.
@@ -64,7 +65,7 @@ fn check_replayable(cx: &Context) -> Result<(), Halt> {
     if cx.ends_after(base).is_none() {
         return Err(Halt::ControlLog(format!("the cut of checkpoint {base} was trimmed")));
     }
-    for cut in (base + 1..).map_while(|epoch| cx.history.accepted(epoch)).map(|c| c.cut()) {
+    for cut in cx.history.cuts(base + 1..=Epoch::MAX) {
         if cut.ends.len() != usize::from(shards) {
             return Err(Halt::Shards { logged: cut.ends.len(), found: shards });
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Writes};
 
 use crate::control::output::{self, Location, Place, Seal};
-use crate::worker::checkpoint::history::AcceptedCut;
+use crate::worker::checkpoint::cuts::AcceptedCut;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::{Effect, Halt};
 use crate::{Wait, shard_reader};

@@ -238,7 +238,7 @@ fn next_round<'a>(
     let records = members.min(RECORDS_IN_A_ROUND);
     let room = settings.shard_record_bytes.saturating_mul(records);
     let (mut outputs, mut bytes) = (Vec::new(), 0);
-    for accepted in (from.through + 1..=target).map_while(|epoch| history.accepted(epoch)) {
+    for accepted in history.all_accepted(from.through + 1..=target) {
         let cut = accepted.cut();
         let done = if cut.epoch == from.through + 1 { from.outputs } else { 0 };
         for (index, (location, seal)) in cut.logged_outputs().enumerate().skip(done) {

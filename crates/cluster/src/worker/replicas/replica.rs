@@ -178,9 +178,11 @@ impl Replica {
         let Contents::Held(standby) = &mut self.contents else { panic!("it has no contents") };
         assert!(self.at < self.reach, "a replica goes beyond its writes");
         let (first, mut parts) = (self.at + 1, Vec::new());
+        let mut cuts = history.cuts(first..=Epoch::MAX);
         let last = loop {
-            self.at += 1;
-            let cut = history.accepted(self.at).expect("cuts are kept for every replica").cut();
+            let cut = cuts.next().expect("cuts are kept for every replica");
+            // Any epochs in between are blank, and then so is this one.
+            (self.at, self.reach) = (cut.epoch, self.reach.max(cut.epoch));
             while let Some((name, part)) = self.parts.pop_front_if(|(name, _)| name.0 <= cut.epoch)
             {
                 *room = room.saturating_sub(part.len());

@@ -155,9 +155,8 @@ impl Replicas {
         let (history, me) = (&cx.history, cx.identity.member.incarnation);
         let mut wanted = BTreeMap::new();
         for (id, replica) in self.all.iter().filter(|(_, replica)| replica.role != Role::Owner) {
-            let lacked = history.accepted(replica.reach + 1);
-            let views =
-                [history.view(), lacked.and_then(|it| history.view_numbered(it.cut().view))];
+            let lacked = history.cuts(replica.reach + 1..=history.last_epoch()).next();
+            let views = [history.view(), lacked.and_then(|it| history.view_numbered(it.view))];
             let owners = views.into_iter().filter_map(|view| view?.owner_of(*id));
             for owner in owners.filter(|owner| owner.incarnation != me) {
                 let new = Subscription { partitions: Vec::new(), after: replica.reach, next: 0 };
