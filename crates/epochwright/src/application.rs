@@ -310,6 +310,10 @@ impl epochwright_engine::Application for Application {
         Frame::if_running(|frame| frame.scope.log(level, text)).is_some()
     }
 
+    fn interrupt(&self, _is_due: &(dyn Fn() -> bool + Sync)) {
+        crate::interrupt::request();
+    }
+
     fn indexes(&self) -> &[IndexType] {
         &self.indexes
     }
@@ -354,7 +358,13 @@ impl epochwright_engine::Application for Application {
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let run = self.declarations[usize::from(invocation.function.0)].run;
         stack::on_own_stack(scope.stack_factor(), |stack_limit| {
-            let mut frame = Frame { application: self, key: invocation.key, scope, stack_limit };
+            let mut frame = Frame {
+                application: self,
+                key: invocation.key,
+                scope,
+                stack_limit,
+                has_begun: false,
+            };
             frame.enter(|| run(invocation)).map_err(|Error(stop)| stop)
         })
     }

@@ -1,8 +1,11 @@
 //! How a function stops early.
 
+use std::any::Any;
 use std::fmt;
 
 use epochwright_engine::Stop;
+
+use crate::frame::Frame;
 
 /// What a function that can abort returns.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -37,6 +40,56 @@ pub fn abort<T>(code: impl Into<String>, message: impl Into<String>) -> Result<T
 /// An abort that the engine has not seen must go this way: a function could ignore an [`Error`].
 pub(crate) fn unwind(stop: Stop) -> ! {
     std::panic::resume_unwind(Box::new(stop))
+}
+
+/// Notes that a method of the running entity begins. Returns whether another of its methods has called it.
+#[inline]
+pub fn begin_method() -> bool {
+    Frame::if_running(|frame| std::mem::replace(&mut frame.has_begun, true)).unwrap_or(false)
+}
+
+/// Runs the body of a method that can abort. Only the engine gets that abort, so no method can ignore it.
+#[inline]
+pub fn fallible_method<T, E: 'static>(body: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    let is_nested = begin_method();
+    body().inspect_err(|error| {
+        if is_nested && let Some(Error(abort @ Stop::Abort(_))) = (error as &dyn Any).downcast_ref()
+        {
+            unwind(abort.clone());
+        }
+    })
+}
+
+/// What a helper has returned, under a name that does not show whether it can abort.
+pub struct Returned<R>(R);
+
+impl<R> Returned<R> {
+    /// Runs the helper's body.
+    #[inline]
+    pub fn of(body: impl FnOnce() -> R) -> Self {
+        Self(body())
+    }
+}
+
+impl<T> Returned<Result<T>> {
+    /// Ends the transaction if this is an abort.
+    #[inline]
+    pub fn unless_aborted(self) -> Result<T> {
+        fallible_method(|| self.0)
+    }
+}
+
+/// The method of that name for any other type.
+pub trait CannotAbort<R> {
+    /// Gives the value back.
+    fn unless_aborted(self) -> R;
+}
+
+impl<R> CannotAbort<R> for Returned<R> {
+    #[inline]
+    fn unless_aborted(self) -> R {
+        self.0
+    }
 }
 
 /// Collects the results of many calls, or fails with the first error.

@@ -17,6 +17,8 @@ pub(crate) struct Frame<'a> {
     pub(crate) key: &'a str,
     pub(crate) scope: &'a mut dyn Scope,
     pub(crate) stack_limit: stack::Limit,
+    /// Its function has begun, so any further method is called through `self`.
+    pub(crate) has_begun: bool,
 }
 
 type Erased = Option<NonNull<Frame<'static>>>;

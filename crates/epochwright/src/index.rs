@@ -92,6 +92,12 @@ fn json(value: impl Serialize) -> serde_json::Value {
     serde_json::to_value(value).expect("a query's values are JSON")
 }
 
+/// Only the index knows which of two bounds is the tighter, so a second one is refused.
+fn bound<T: PartialEq>(part: &mut Option<T>, value: T, name: &str) {
+    assert!(part.as_ref().is_none_or(|it| *it == value), "a query takes only one `{name}`");
+    *part = Some(value);
+}
+
 impl<'a, R: Reader, E> Query<'a, R, E> {
     pub(crate) fn new(reader: R, index: (&'a str, &'a str)) -> Self {
         Self { reader, index, query: indexes::Query::default(), entity: PhantomData }
@@ -108,19 +114,19 @@ impl<'a, R: Reader, E> Query<'a, R, E> {
 
     /// Keeps those whose part after the prefix is at least this.
     pub fn start(mut self, value: impl Serialize) -> Self {
-        self.query.start = Some(json(value));
+        bound(&mut self.query.start, json(value), "start");
         self
     }
 
     /// Keeps those whose part after the prefix is below this, and is not `None`.
     pub fn stop(mut self, value: impl Serialize) -> Self {
-        self.query.stop = Some(json(value));
+        bound(&mut self.query.stop, json(value), "stop");
         self
     }
 
     /// Keeps those whose part after the prefix begins with this text.
     pub fn starts_with(mut self, text: &str) -> Self {
-        self.query.starts_with = Some(text.into());
+        bound(&mut self.query.starts_with, text.into(), "starts_with");
         self
     }
 
@@ -184,5 +190,28 @@ impl<C, E> job::Entities<E> for Query<'_, InFunction<'_, C>, E> {
             indexes::job_source(*application, application.index_number(self.index)?, &query)
         });
         source.unwrap_or_else(|stop| unwind(stop))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Nowhere;
+
+    impl Reader for Nowhere {
+        type Reply<T> = ();
+
+        fn read<T>(&self, _: (&str, &str), _: &indexes::Query, _: fn(Page) -> T) {}
+    }
+
+    #[test]
+    fn a_second_bound_does_not_replace_the_first() {
+        let query = || Query::<_, ()>::new(Nowhere, ("order", "by_day"));
+        let query = || query().start(3).stop(6).starts_with("ab");
+        query().start(3).ascending(1);
+        assert!(std::panic::catch_unwind(|| query().start(1)).is_err());
+        assert!(std::panic::catch_unwind(|| query().stop(9)).is_err());
+        assert!(std::panic::catch_unwind(|| query().starts_with("a")).is_err());
     }
 }

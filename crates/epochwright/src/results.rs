@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use crate::arguments::{NOT_FINITE, check_read_back, loses_number};
 use crate::scratch::Scratch;
 use crate::stored::proof::Proof;
+use crate::stored::unordered_digest;
 use crate::{Error, Result, packed};
 
 /// It is JSON unless the caller is known to be a function.
@@ -29,9 +30,38 @@ pub(crate) fn write<T: Serialize + DeserializeOwned>(
         return Err(Error::new("unreadable_result", message));
     }
     if !proof.passes && check_read_back::<T, T>(result, proof, is_same, &out).is_err() {
+        check_for_clients(result, proof, &out).map_err(|problem| {
+            Error::new("unreadable_result", format!("JSON cannot carry the result: {problem}"))
+        })?;
         out.push(ONLY_FOR_CLIENTS);
     }
     Ok(out.into_json())
+}
+
+/// A type may leave members out for a client, or add some. But its JSON must not be that of another value,
+/// nor one that the type's own conversion refuses.
+#[cold]
+fn check_for_clients<T: Serialize + DeserializeOwned>(
+    result: &T,
+    proof: Proof,
+    json: &[u8],
+) -> Result<(), String> {
+    match serde_json::from_slice::<T>(json) {
+        Ok(read)
+            if unordered_digest(&read) != unordered_digest(result)
+                && serde_json::to_vec(&read).is_ok_and(|again| again == json) =>
+        {
+            Err("it would be read as another value".into())
+        }
+        Err(error)
+            if proof.has_conversions
+                && error.is_data()
+                && !error.to_string().starts_with("missing field") =>
+        {
+            Err(error.to_string())
+        }
+        _ => Ok(()),
+    }
 }
 
 #[inline]

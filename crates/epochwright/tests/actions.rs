@@ -253,3 +253,35 @@ fn a_mistake_in_starting_one_aborts_with_advice() {
         "unlisted_action"
     );
 }
+
+pub mod large {
+    use super::*;
+
+    #[action(concurrency = 127)]
+    async fn send(_: Attempt, seats: Vec<String>) -> action::Result<Vec<String>> {
+        Ok(seats)
+    }
+
+    #[entity]
+    pub struct Party {}
+
+    #[functions]
+    impl Party {
+        pub fn go(&self, seats: usize) {
+            self.start(send(vec![String::new(); seats]).then(Self::lapse).undo(Self::lapse));
+        }
+
+        #[internal]
+        pub fn lapse(&self) -> Result<()> {
+            abort("lapsed", "")
+        }
+    }
+
+    #[test]
+    fn many_actions_with_large_results_are_claimed_and_listed() {
+        let kit = Kit::new(application!(Party; actions = [send]));
+        (0..110).for_each(|n| kit.entity::<Party>(&n.to_string()).go(20_000).unwrap());
+        kit.attempts().into_iter().for_each(|it| it.succeed(vec!["\"".repeat(32_000)]));
+        assert_eq!(kit.actions().iter().filter(|it| it.state == "stuck").count(), 110);
+    }
+}

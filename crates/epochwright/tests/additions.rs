@@ -209,6 +209,10 @@ impl Scope for Adder {
         true
     }
 
+    fn exists(&mut self) -> Result<bool, Stop> {
+        unreachable!("only an index asks")
+    }
+
     fn delete(&mut self) {
         unreachable!()
     }

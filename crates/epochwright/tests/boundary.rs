@@ -130,6 +130,10 @@ impl Scope for Notes {
         self.fields.insert(name, value.into());
     }
 
+    fn exists(&mut self) -> Result<bool, Stop> {
+        unreachable!("only an index asks")
+    }
+
     fn delete(&mut self) {
         unreachable!()
     }

@@ -91,6 +91,11 @@ macro_rules! fan {
                     self.visits += 1;
                 }
 
+                pub fn begin_again(&mut self) {
+                    self.delete();
+                    self.visits = 1;
+                }
+
                 pub fn leave(&mut self) {
                     self.delete();
                 }
@@ -327,4 +332,114 @@ fn a_new_entity_gets_no_unique_default_during_a_build() {
     assert_eq!(fan("new").visit().unwrap_err().code, "unavailable");
     kit.advance(Duration::from_secs(1));
     assert_eq!(fan("new").visit().unwrap_err().code, "duplicate");
+}
+
+#[test]
+fn an_entity_that_is_made_again_gets_no_unique_default_during_a_build() {
+    let kit = Kit::new(application!(uniquely_numbered::Fan));
+    let register = |key, number| kit.queue::<numbered::Fan>(key).register(number);
+    register("ada", 0).outcome().unwrap();
+    kit.take_over(application!(numbered::Fan));
+    register("ada", 5);
+    register("bo", 0).outcome().unwrap();
+
+    kit.take_over(application!(uniquely_numbered::Fan));
+    let ada = kit.entity::<numbered::Fan>("ada");
+    assert_eq!(ada.begin_again().unwrap_err().code, "unavailable");
+    kit.advance(Duration::from_secs(1));
+    assert_eq!(ada.begin_again().unwrap_err().code, "duplicate");
+}
+
+/// Orders with keys around each length at which a key is stored in another way, and those keys in order.
+fn orders_with_long_keys() -> (Kit, Vec<String>) {
+    let (kit, mut keys) = (orders(&[]), Vec::new());
+    for (letter, length) in
+        [("a", 1), ("k", 1897), ("k", 1898), ("k", 4094), ("k", 4095), ("m", 8191), ("z", 1)]
+    {
+        keys.extend("\0abcde".chars().map(|end| format!("{}{end}", letter.repeat(length))));
+    }
+    keys.iter().for_each(|key| kit.entity::<Order>("x").add_seat_to(key).unwrap());
+    keys.sort();
+    (kit, keys)
+}
+
+#[test]
+fn long_keys_are_in_order_across_pages() {
+    let (kit, keys) = orders_with_long_keys();
+    for (is_descending, limit) in [(false, 1), (true, 1), (false, 5), (true, 5), (false, 100)] {
+        let (mut found, mut next) = (Vec::new(), None);
+        while found.is_empty() || next.is_some() {
+            let query = kit.index(Order::BY_SEATS).prefix(1).after(next);
+            let page = if is_descending { query.descending(limit) } else { query.ascending(limit) };
+            let mut page = page.unwrap();
+            next = page.next.take();
+            found.extend(page.keys().iter().map(|key| keys.binary_search(key).unwrap()));
+        }
+        if is_descending {
+            found.reverse();
+        }
+        assert_eq!(found, Vec::from_iter(0..keys.len()));
+    }
+}
+
+#[test]
+fn a_job_calls_entities_with_long_keys() {
+    let (kit, keys) = orders_with_long_keys();
+    kit.entity::<Order>("x").pay_all("").unwrap();
+    kit.advance(Duration::from_secs(2));
+    let paid = kit.index(Order::BY_STATUS).prefix(Status::Paid).ascending(100).unwrap();
+    assert_eq!((paid.entries.len(), kit.jobs().len()), (keys.len(), 0));
+}
+
+pub mod emptied {
+    use super::*;
+
+    #[entity(dropped = ["show", "paid_at", "status", "seats", "notes"], index(by_price = [price]))]
+    pub struct Order {
+        price: u32,
+    }
+
+    #[functions]
+    impl Order {
+        pub fn remove(&mut self) {
+            self.delete();
+        }
+    }
+}
+
+#[test]
+fn an_entity_with_only_dropped_data_is_listed_until_its_deletion() {
+    let kit = orders(&[("a", "lear", None), ("b", "lear", None)]);
+    for key in ["c", "d"] {
+        kit.entity::<Order>(key).note(Some("only in a map".into())).unwrap();
+    }
+    kit.take_over(application!(emptied::Order));
+    kit.advance(Duration::from_secs(1));
+    let keys = || kit.index(emptied::Order::BY_PRICE).ascending(10).unwrap().keys().concat();
+    assert_eq!(keys(), "abcd");
+    for key in ["a", "c"] {
+        kit.entity::<emptied::Order>(key).remove().unwrap();
+    }
+    assert_eq!(keys(), "bd");
+}
+
+pub mod retired {
+    use super::*;
+
+    #[entity(dropped = ["paid_at", "status", "seats", "notes"], index(by_name = [show]))]
+    pub struct Order {
+        show: String,
+    }
+
+    #[functions]
+    impl Order {}
+}
+
+#[test]
+fn a_type_without_functions_is_indexed_too() {
+    let kit = orders(&[("a", "lear", None), ("b", "lear", None)]);
+    kit.entity::<Order>("a").pay().unwrap();
+    kit.take_over(application!(retired::Order));
+    kit.advance(Duration::from_secs(1));
+    assert_eq!(kit.index(retired::Order::BY_NAME).ascending(10).unwrap().keys(), ["a", "b"]);
 }

@@ -195,3 +195,16 @@ fn a_step_that_meets_huge_entries_is_made_again_with_fewer() {
     kit.run_jobs();
     assert_eq!(kit.entity::<Show>("s").get(), Ok((38, vec![(38, 0, false)])));
 }
+
+#[test]
+fn a_cancellation_after_the_last_call_reaches_the_continuation() {
+    let kit = called_off(3, 5);
+    let (show, id) = (kit.entity::<Show>("s"), kit.jobs().remove(0).id);
+    show.lock(true).unwrap();
+    kit.run_jobs();
+    show.lock(false).unwrap();
+    show.stop("refunds").unwrap();
+    kit.retry_job(&id).unwrap();
+    kit.run_jobs();
+    assert_eq!(show.get(), Ok((5, vec![(5, 0, true)])));
+}

@@ -79,11 +79,11 @@ fn what_json_would_change_does_not_reach_another_function() {
 }
 
 #[test]
-fn clients_and_topics_get_the_json_of_a_value_unless_that_loses_a_number() {
+fn no_client_gets_the_json_of_another_value_and_no_topic_loses_a_number() {
     let kit = Kit::new(application!(Relay));
     for pair in 0..6 {
         let result = kit.call("relay", "a", "give", json!({"pair": pair, "is_lossy": true}));
-        assert_eq!(result.ok(), (pair >= 2).then(|| json!(sample(pair, true))));
+        assert_eq!(result.ok(), (pair >= 4).then(|| json!(sample(pair, true))));
         assert_eq!(kit.entity::<Relay>("a").pass("event", pair, true).is_ok(), pair >= 2);
     }
 }
@@ -120,4 +120,12 @@ fn a_client_sends_an_infinity_that_its_type_writes_as_text() {
 #[should_panic = "JSON cannot carry the argument"]
 fn neither_does_a_test() {
     Kit::new(application!(Relay)).entity::<Relay>("a").take(&[sample(2, true)]).ok();
+}
+
+/// A known issue: see journal/bugs/K14-rust.md.
+#[test]
+#[should_panic = "it was emitted"]
+fn no_topic_gets_the_json_of_another_value() {
+    let emitted = Kit::new(application!(Relay)).entity::<Relay>("a").pass("event", 2, true);
+    assert!(emitted.is_err(), "it was emitted");
 }

@@ -15,7 +15,10 @@
 use proc_macro2::{Delimiter, Group, Ident, Spacing, Span, TokenStream, TokenTree};
 use quote::{ToTokens, quote_spanned};
 use syn::visit_mut::{self, VisitMut};
-use syn::{BinOp, Block, Expr, ExprBinary, Member, Stmt};
+use syn::{
+    BinOp, Block, Expr, ExprBinary, ExprClosure, ExprForLoop, ExprLoop, ExprWhile, Member, Stmt,
+    parse_quote,
+};
 
 /// The methods of `Entity` that need none of the entity's fields.
 pub(crate) const CONTEXT_METHODS: [&str; 3] = ["key", "now", "random"];
@@ -29,6 +32,34 @@ pub(crate) fn rewrite(body: &mut Block) -> syn::Result<()> {
     Additions.visit_block_mut(body);
     *body = syn::parse2(rewrite_members(body.to_token_stream()))?;
     Ok(())
+}
+
+/// Lets the runtime stop each loop, and each iterator that calls a closure.
+pub(crate) struct Interruptible;
+
+impl VisitMut for Interruptible {
+    fn visit_expr_mut(&mut self, expression: &mut Expr) {
+        let check: Stmt = parse_quote!(::epochwright::glue::check_interrupt(););
+        match expression {
+            Expr::Const(_) => return,
+            Expr::Loop(ExprLoop { body, .. })
+            | Expr::While(ExprWhile { body, .. })
+            | Expr::ForLoop(ExprForLoop { body, .. }) => body.stmts.insert(0, check),
+            Expr::Closure(ExprClosure { body, .. }) => match &mut **body {
+                Expr::Block(body) => body.block.stmts.insert(0, check),
+                body => {
+                    let mut block: syn::ExprBlock = parse_quote!({ #check });
+                    block.block.stmts.push(Stmt::Expr(body.clone(), None));
+                    *body = block.into();
+                }
+            },
+            _ => {}
+        }
+        visit_mut::visit_expr_mut(self, expression);
+    }
+
+    /// It may be evaluated by the compiler.
+    fn visit_item_mut(&mut self, _: &mut syn::Item) {}
 }
 
 struct DroppedResults;

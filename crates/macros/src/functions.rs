@@ -4,7 +4,10 @@ use proc_macro2::TokenStream;
 use quote::{format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
-use syn::{Error, ImplItem, ItemImpl, Type};
+use syn::visit_mut::VisitMut;
+use syn::{
+    Error, Expr, ImplItem, ImplItemFn, ItemImpl, PathArguments, ReturnType, Stmt, Type, parse_quote,
+};
 
 use crate::body;
 use crate::signature::{Parameter, Signature, declared_or_not, is_same, last_segment};
@@ -20,8 +23,13 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     let mut signatures = Vec::new();
     for item in &mut block.items {
         if let ImplItem::Fn(method) = item {
-            signatures.extend(Signature::take(method)?);
+            let signature = Signature::take(method)?;
+            if method.sig.constness.is_none() {
+                body::Interruptible.visit_block_mut(&mut method.block);
+            }
             body::rewrite(&mut method.block)?;
+            make_aborts_final(method, signature.as_ref());
+            signatures.extend(signature);
         }
     }
 
@@ -61,6 +69,45 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
             #(#callers)*
         }
     })
+}
+
+/// Keeps a method's abort from a caller that has reached it through `self`, and could ignore it.
+fn make_aborts_final(method: &mut ImplItemFn, function: Option<&Signature>) {
+    let body = &method.block;
+    if function.map_or_else(|| is_fallible_helper(&method.sig), |it| it.returns_result) {
+        let call = quote!(::epochwright::glue::fallible_method(move || #body));
+        method.block.stmts = vec![Stmt::Expr(Expr::Verbatim(call), None)];
+    } else if function.is_some() {
+        method.block.stmts.insert(0, parse_quote!(::epochwright::glue::begin_method();));
+    } else if let ReturnType::Type(_, returned) = &method.sig.output
+        && last_segment(returned).is_some()
+        && !crate::value::mentions(returned, "impl")
+        && method.sig.receiver().is_some()
+        && method.sig.constness.is_none()
+        && method.sig.asyncness.is_none()
+    {
+        // Only the compiler knows whether that type is another name for a `Result`.
+        let call = quote!({
+            use ::epochwright::glue::CannotAbort as _;
+            ::epochwright::glue::Returned::<#returned>::of(move || #body).unless_aborted()
+        });
+        method.attrs.push(parse_quote!(#[allow(unused_imports, unused_braces)]));
+        method.block.stmts = vec![Stmt::Expr(Expr::Verbatim(call), None)];
+    }
+}
+
+/// Whether it takes `self`, and returns a `Result<T>` or a `Result<T, Error>`.
+fn is_fallible_helper(helper: &syn::Signature) -> bool {
+    let ReturnType::Type(_, returned) = &helper.output else { return false };
+    let result = last_segment(returned).filter(|it| it.ident == "Result");
+    let Some(PathArguments::AngleBracketed(types)) = result.map(|it| &it.arguments) else {
+        return false;
+    };
+    let may_abort = types.args.iter().nth(1).is_none_or(|error| {
+        matches!(error, syn::GenericArgument::Type(error)
+            if last_segment(error).is_some_and(|it| it.ident == "Error" && it.arguments.is_none()))
+    });
+    may_abort && helper.receiver().is_some() && helper.constness.is_none()
 }
 
 /// The function's declaration: from encoded arguments to the method, and from there to an encoded result.

@@ -18,7 +18,7 @@ use crate::model::action::{Record, State, split_queue_key, start_function};
 use crate::model::application::live_types;
 use crate::{
     Application, Description, FieldId, Function, FunctionId, Invocation, Json, Level, Scope, Shape,
-    Stop, StoredEntity, TypeSchema, limits,
+    Stop, StoredEntity, TypeSchema, imports, limits,
 };
 
 #[derive(Clone, Copy)]
@@ -155,8 +155,14 @@ pub fn install(inner: Arc<dyn Application>) -> Arc<dyn Application> {
     let first_refresh = functions.len();
     let indexes = Indexes::new(inner.clone(), first_refresh);
     functions.extend(indexes.refresh_functions());
+    functions.extend(imports::FUNCTIONS.map(|name| Function {
+        entity: imports::TYPE.into(),
+        name: name.into(),
+        internal: false,
+    }));
     assert!(u16::try_from(functions.len()).is_ok(), "the limit is 65,535 functions");
-    let own = [jobs::TYPE, indexes::TYPE].into_iter().chain(has_actions.then_some(TYPE));
+    let own =
+        [jobs::TYPE, indexes::TYPE, imports::TYPE].into_iter().chain(has_actions.then_some(TYPE));
     let own = own.map(|it| TypeSchema { claim: crate::Claim::Implicit, ..TypeSchema::dropped(it) });
     let mut by_stored_name = BTreeMap::<String, BTreeMap<_, _>>::new();
     for (id, Function { entity, name, .. }) in (0..).zip(&functions) {
@@ -205,6 +211,8 @@ enum Kind {
     Builtin(Builtin),
     /// With the action's index.
     Start(usize),
+    /// With its index in [`imports::FUNCTIONS`], which come last.
+    Import(usize),
 }
 
 impl Layer {
@@ -212,6 +220,9 @@ impl Layer {
     fn kind(&self, function: FunctionId) -> Kind {
         let id = usize::from(function.0);
         let Some(added) = id.checked_sub(self.own) else { return Kind::Own };
+        if let Some(index) = id.checked_sub(self.functions.len() - imports::FUNCTIONS.len()) {
+            return Kind::Import(index);
+        }
         let Some(index) = id.checked_sub(self.first).filter(|_| id < self.first_refresh) else {
             return jobs::FUNCTIONS.get(added).map_or(Kind::Index, |it| Kind::Job(it.0));
         };
@@ -363,6 +374,7 @@ impl Application for Layer {
             Kind::Own => continuation::invoke(invocation, scope, |it, scope| {
                 self.indexes.invoke_own(it, scope)
             }),
+            Kind::Import(function) => imports::run(function, invocation.arguments, scope),
             Kind::Index => self.indexes.invoke(invocation, scope),
             Kind::Job(function) => jobs::run(self, function, invocation, scope),
             Kind::ReadKeys => continuation::invoke(invocation, scope, |it, scope| {
@@ -378,6 +390,7 @@ impl Application for Layer {
             Kind::Own => self.inner.check_arguments(function, arguments),
             Kind::Job(function) => jobs::check(function, arguments).map_err(|it| it.to_string()),
             Kind::ReadKeys => Ok(()),
+            Kind::Import(_) => imports::check(arguments),
             Kind::Index => self.indexes.check_arguments(function, arguments),
             Kind::Builtin(function) => check(function, arguments).map_err(|it| it.to_string()),
             Kind::Start(action) => self.inner.check_action(action, arguments),
@@ -398,7 +411,9 @@ impl Application for Layer {
     fn arguments_shape(&self, function: FunctionId) -> &str {
         match self.kind(function) {
             Kind::Own => self.inner.arguments_shape(function),
-            Kind::Job(_) | Kind::Index | Kind::ReadKeys | Kind::Builtin(_) => Shape::PLAIN,
+            Kind::Job(_) | Kind::Index | Kind::ReadKeys | Kind::Builtin(_) | Kind::Import(_) => {
+                Shape::PLAIN
+            }
             Kind::Start(action) => &self.inner.actions()[action].arguments_shape,
         }
     }
@@ -452,6 +467,10 @@ impl Application for Layer {
 
     fn log(&self, level: Level, text: &str) -> bool {
         self.inner.log(level, text)
+    }
+
+    fn interrupt(&self, is_due: &(dyn Fn() -> bool + Sync)) {
+        self.inner.interrupt(is_due);
     }
 
     fn transaction_bytes(&self) -> usize {

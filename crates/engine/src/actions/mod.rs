@@ -24,7 +24,7 @@ pub(crate) mod store;
 pub use self::layer::{Continuations, install, start};
 pub use self::protocol::{
     Claim, Counts, LEASE_MARGIN, Lease, Listed, Listing, OPERATOR, Page, QUEUES, REPLY_LIFETIME,
-    Report, Reported, queue_key, queues_in_use,
+    Report, Reported, expiring_id, queue_key, queues_in_use,
 };
 pub use crate::model::action::{
     ActionType, Attempt, Ending, Failure, Given, Policy, Problem, TYPE, Task, is_reserved,

@@ -12,6 +12,8 @@ use crate::{Scope, Stop};
 /// A page ends after this many actions, or once their records have this many bytes.
 const PAGE_ACTIONS: u32 = 100;
 const PAGE_BYTES: usize = 512 << 10;
+/// A queue is read in pieces of this many records, which fit in a transaction however large they are.
+const PIECE_ACTIONS: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,7 +45,7 @@ pub(super) fn list(layer: &Layer, scope: &mut dyn Scope, listing: Listing) -> Re
         let limit_here = Some((limit - page.actions.len()) as u32);
         let part = Listing { stuck: listing.stuck, after, limit: limit_here };
         for record in layer.ask::<Vec<Record>>(scope, Builtin::Records, &key, &part)? {
-            bytes += size(&record);
+            bytes += record.encode().len();
             let next = format!("{key}/{}", record.id);
             page.actions.push(listed(layer, action, record));
             if page.actions.len() >= limit || bytes > PAGE_BYTES {
@@ -57,24 +59,25 @@ pub(super) fn list(layer: &Layer, scope: &mut dyn Scope, listing: Listing) -> Re
 
 /// The running queue's part of a page. It ends early only if it fills the page.
 pub(super) fn records(scope: &mut dyn Scope, part: Listing) -> Result<Vec<Record>, Stop> {
-    let low = part.after.map_or_else(Vec::new, |id| [id.as_bytes(), &[0]].concat());
     let field = if part.stuck { STUCK } else { PENDING };
-    let entries = store::first(scope, field, &low, part.limit.unwrap_or_default())?;
-    let mut bytes = 0;
-    let records = entries.iter().map(|(_, stored)| Record::decode(stored));
-    let fitting = records.take_while(|record| {
-        let has_room = bytes <= PAGE_BYTES;
-        bytes += size(record);
-        has_room
-    });
-    Ok(fitting.collect())
-}
-
-fn size(record: &Record) -> usize {
-    let outcome = record.outcome.as_ref();
-    let result =
-        outcome.map_or(0, |it| if let Outcome::Result(json) = it { json.len() } else { 0 });
-    record.arguments.len() + record.key.len() + result
+    let limit = part.limit.unwrap_or_default() as usize;
+    let (mut records, mut bytes) = (Vec::<Record>::new(), 0);
+    while records.len() < limit {
+        let after = records.last().map(|it| &it.id).or(part.after.as_ref());
+        let low = after.map_or_else(Vec::new, |id| [id.as_bytes(), &[0]].concat());
+        let end = limit.min(records.len() + PIECE_ACTIONS);
+        for (_, stored) in store::first(scope, field, &low, (end - records.len()) as u32)?.iter() {
+            records.push(Record::decode(stored));
+            bytes += stored.len();
+            if bytes > PAGE_BYTES {
+                return Ok(records);
+            }
+        }
+        if records.len() < end {
+            break;
+        }
+    }
+    Ok(records)
 }
 
 /// Calls a function of the queue that has this action, and returns the action as it was.

@@ -29,6 +29,11 @@ pub const LEASE_MARGIN: Duration = Duration::from_secs(10);
 /// arguments, and an ordinary ID's reply can never be erased.
 pub const REPLY_LIFETIME: Duration = Duration::from_secs(120);
 
+/// The ID of such a call. `time` must be the cluster's, since no other clock decides when it expires.
+pub fn expiring_id(id: &str, time: Duration) -> String {
+    format!("until:{}:{id}", (time + REPLY_LIFETIME).as_secs())
+}
+
 pub fn queue_key(action: &str, number: u32) -> String {
     format!("{action}/{number}")
 }
@@ -62,8 +67,8 @@ pub struct Report {
     pub ending: Ending,
     /// Why this same report has aborted before.
     pub aborted: Option<Problem>,
-    /// When the cluster was restored, in milliseconds since 1970, or else 0. The lost cluster may have tried
-    /// the actions that are older. The runner learns it after its claim, unless it has a result.
+    /// The time of the backup that the cluster was restored from, in milliseconds since 1970, or else 0. The lost
+    /// cluster may have tried the actions that are no newer. The runner learns it after its claim, unless it has a result.
     pub restored: u64,
 }
 

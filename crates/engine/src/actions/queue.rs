@@ -12,7 +12,7 @@ use super::{
 use crate::model::action::{Outcome, Record, STUCK, State, continuation_arguments};
 use crate::{Scope, Stop};
 
-/// One claim handles at most this many actions of each kind, and stops after this many bytes of arguments.
+/// One claim handles at most this many actions of each kind, and stops after this many bytes of records.
 const CLAIM_ACTIONS: u32 = 500;
 const CLAIM_BYTES: usize = 1 << 20;
 /// Doubling stops here, unless the first backoff is longer.
@@ -68,7 +68,7 @@ impl Queue<'_> {
             let lost = Problem::new("lost", "its runner stopped answering during the attempt");
             self.end_attempt(&mut record, Ending::Unknown(lost));
             store::insert(self.scope, &record)?;
-            bytes += record.arguments.len();
+            bytes += record.encode().len();
             if bytes > CLAIM_BYTES {
                 break;
             }
@@ -80,7 +80,7 @@ impl Queue<'_> {
                 break;
             }
             let Some(mut record) = self.take(&id)? else { continue };
-            bytes += record.arguments.len();
+            bytes += record.encode().len();
             if self.number >= queues {
                 let key = queue_key(self.name, self.number % queues);
                 self.layer.tell(self.scope, Builtin::Adopt, &key, &record)?;
@@ -112,7 +112,8 @@ impl Queue<'_> {
         let Some(mut record) = self.take(&id)? else { return Ok(Reported::Gone) };
         if !matches!(record.state, State::Running { lease: held, .. } if held == lease) {
             // A result is true however late it comes. Any other ending has been taken for unknown.
-            if matches!(ending, Ending::Done(_)) && !has_result(&record) {
+            // But if nothing is in doubt, the lease is from before a restore, and no upgrade has allowed for it.
+            if matches!(ending, Ending::Done(_)) && record.is_in_doubt && !has_result(&record) {
                 self.end_attempt(&mut record, ending);
             }
             return store::insert(self.scope, &record).map(|()| Reported::Late);

@@ -12,9 +12,9 @@ pub(super) const RUNNING: FieldId = FieldId::named("\0running actions");
 pub(crate) fn entry(
     scope: &mut dyn Scope,
     field: FieldId,
-    key: &str,
+    key: impl AsRef<[u8]>,
 ) -> Result<Option<Vec<u8>>, Stop> {
-    let after_key = [key.as_bytes(), &[0]].concat();
+    let after_key = [key.as_ref(), &[0]].concat();
     let found = scope.read_entries(Span::of_key(field, &after_key))?;
     Ok(found.iter().next().map(|(_, value)| value.into()))
 }
@@ -30,8 +30,7 @@ pub(super) fn get(scope: &mut dyn Scope, id: &str) -> Result<Option<Record>, Sto
 
 /// Stores a record that is new, or that has been [removed](remove).
 pub(super) fn insert(scope: &mut dyn Scope, record: &Record) -> Result<(), Stop> {
-    let stored = serde_json::to_vec(record).expect("a vector takes any write");
-    put(scope, record, Some(&stored))
+    put(scope, record, Some(&record.encode()))
 }
 
 pub(super) fn remove(scope: &mut dyn Scope, record: &Record) -> Result<(), Stop> {

@@ -333,8 +333,10 @@ impl Attempt {
         cx: &mut Context,
     ) -> bool {
         assert!(!self.is_suspect, "a suspect ran on guessed state");
+        let may_guess = !cx.runner.unpredicted.contains(&self.transaction.function);
+        cx.runner.is_dry_run = may_guess && scratch.rows.len() > 0;
         let view = &mut |key: &EntityKey, state: &State| {
-            scratch.rows.get(key).cloned().or_else(|| view(key, state))
+            scratch.rows.get(key).filter(|_| may_guess).cloned().or_else(|| view(key, state))
         };
         let run = self.run(mode, view, budget, cx);
         let is_complete = run.outcome.is_some();

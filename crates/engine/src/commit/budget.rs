@@ -99,8 +99,8 @@ struct Account {
     spent: Duration,
     /// Unlike time, these are never due to a thread that was preempted.
     bytes: usize,
-    /// The largest single charge.
-    longest: Duration,
+    /// The two largest charges, largest first.
+    longest: [Duration; 2],
     charged: u32,
     free: u32,
     waiting: u32,
@@ -182,7 +182,8 @@ impl Budget {
                 account.first.get_or_insert(budget_key.order);
                 account.spent += cost;
                 account.bytes += bytes as usize;
-                account.longest = account.longest.max(cost);
+                let [first, second] = account.longest;
+                account.longest = [first.max(cost), second.max(first.min(cost))];
                 account.charged += 1;
             } else if let Some(account) = self.accounts.get_mut(&name) {
                 account.free += 1;
@@ -221,8 +222,9 @@ impl Budget {
                     return Err(Cause::TooLong);
                 }
                 account.waiting += 1;
-                // The longest call may have been preempted, and must not get all others shed.
-                let usual = (account.spent - account.longest) / (account.charged - 1).max(1);
+                // The longest calls may have been preempted, and must not get all others shed.
+                let rest = account.spent - account.longest.iter().sum::<Duration>();
+                let usual = rest / account.charged.saturating_sub(2).max(1);
                 let backlog = usual * account.waiting;
                 if account.is_expensive() && backlog > TUNING.budget.max_backlog {
                     cause = Cause::Overloaded;
@@ -230,5 +232,27 @@ impl Budget {
             }
         }
         Err(cause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of sixty calls are shed, if the first three take so many milliseconds.
+    fn shed_after(millis: [u64; 3]) -> usize {
+        let mut budget = Budget::new(Duration::ZERO, true, Duration::ZERO);
+        let key =
+            |n: u8| BudgetKey { entity: n.into(), function: FunctionId(0), order: Order(n.into()) };
+        for (n, millis) in (0..).zip(millis) {
+            budget.charge(key(n), budget.since + Duration::from_millis(millis), 0);
+        }
+        (3..60).filter(|n| budget.admit(key(*n)) == Err(Cause::Overloaded)).count()
+    }
+
+    #[test]
+    fn two_stalls_do_not_make_a_function_look_slow() {
+        assert_eq!([[80, 1, 80], [1, 80, 90], [90, 80, 1]].map(shed_after), [0; 3]);
+        assert!(shed_after([80; 3]) > 50);
     }
 }

@@ -117,6 +117,24 @@ pub(super) fn entry<'a>(values: &[u8], key: &'a str) -> (Vec<u8>, &'a [u8]) {
     (entry, key.as_bytes())
 }
 
+/// What an [`entry`] is ordered by. Those whose keys were cut to the same *stem* are stored in the order of
+/// their hashes, so the whole key decides among them.
+pub(super) fn rank<'a>(entry: &'a [u8], long_key: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+    let hash_bytes = if long_key.is_empty() { 0 } else { blake3::OUT_LEN };
+    (&entry[..entry.len().saturating_sub(hash_bytes)], long_key)
+}
+
+/// The stem and the long key of an entry that is followed by its value, if its key was cut.
+pub(super) fn split_long(joined: &[u8], value_bytes: usize) -> Option<(&[u8], &[u8])> {
+    let (stem, rest) = joined.split_at_checked(value_bytes + KEPT_KEY_BYTES)?;
+    Some((stem, rest.get(blake3::OUT_LEN..)?))
+}
+
+/// The bounds of the entries with this stem.
+pub(super) fn stem_bounds(stem: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    ([stem, &[0]].concat(), [stem, &[0xff; blake3::OUT_LEN + 1]].concat())
+}
+
 const _: () = assert!(
     limits::INDEXED_FIELDS * (limits::INDEXED_BYTES + 2) + KEPT_KEY_BYTES + blake3::OUT_LEN
         < limits::ENTRY_KEY_BYTES

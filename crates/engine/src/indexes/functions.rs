@@ -117,7 +117,8 @@ pub(crate) struct Indexes {
 impl Indexes {
     pub(crate) fn new(application: Arc<dyn Application>, first_refresh: usize) -> Self {
         let all = Index::all_of(&*application);
-        let names = BTreeSet::from_iter(application.functions().iter().map(|it| &it.entity));
+        let called = application.functions().iter().map(|it| &it.entity);
+        let names = BTreeSet::from_iter(called.chain(live_types(&*application).map(|it| &it.name)));
         let types = Vec::from_iter(names.into_iter().map(|name| {
             let schema = live_types(&*application).filter(|it| it.name == *name);
             let fields = schema.flat_map(|it| &it.parts).filter(|it| it.is_live());

@@ -26,4 +26,5 @@ pub use self::definition::check;
 pub(crate) use self::functions::{Indexes, function_count, is_declared};
 pub use self::functions::{job_source, query_function};
 pub use self::query::{Entry, Page, Query};
+pub(crate) use self::upkeep::without_dropped;
 pub use crate::model::index::{IndexType, IndexedField, TYPE, ValueKind};

@@ -5,13 +5,15 @@ use serde_bytes::ByteBuf;
 use serde_json::Value;
 
 use super::ValueKind::{Alias, Date, Text, Uuid};
-use super::definition::{Index, SHARDS};
+use super::definition::{Index, SHARDS, rank, split_long, stem_bounds};
 use super::functions::{Builtin, Indexes};
 use super::shard::ENTRIES;
 use super::values;
 use crate::{Scope, Span, Stop, limits};
 
 const DEFAULT_LIMIT: u32 = 100;
+/// So many entries with the longest keys fit in one result.
+const LONG_ENTRIES: u32 = 64;
 
 /// A part of an index. An entry's parts are its fields' values, and then its entity's key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ pub(super) struct Bounds {
     high: Vec<u8>,
     shards: Vec<u8>,
     limit: usize,
+    /// The cursor's stem and key, if that key is long. The bounds leave out all entries with that stem.
+    after_long: Option<(Vec<u8>, Vec<u8>)>,
 }
 
 /// The keys and values of a shard's map.
@@ -113,12 +117,21 @@ impl Bounds {
             high = high.min([&stem[..], &[0xff]].concat());
             low = low.max(stem);
         }
-        match query.after.as_deref().map(parse_cursor).transpose()? {
+        let cursor = query.after.as_deref().map(parse_cursor).transpose()?;
+        let after_long =
+            cursor.as_deref().filter(|it| (&*low..&*high).contains(it)).and_then(|cursor| {
+                let mut rest = cursor;
+                decode_values(index, &mut rest)?;
+                let (stem, key) = split_long(cursor, cursor.len() - rest.len())?;
+                Some((stem.to_vec(), key.to_vec()))
+            });
+        let skipped = after_long.as_ref().map(|(stem, _)| stem_bounds(stem));
+        match skipped.map(|(first, last)| if query.descending { first } else { last }).or(cursor) {
             Some(last) if query.descending => high = high.min(last),
             Some(last) => low = low.max([&last[..], &[0]].concat()),
             None => {}
         }
-        Ok(Self { low, high, shards, limit: limit as usize })
+        Ok(Self { low, high, shards, limit: limit as usize, after_long })
     }
 }
 
@@ -137,8 +150,9 @@ fn encode_text(value: &Value, out: &mut Vec<u8>) -> Result<(), String> {
 }
 
 fn parse_cursor(text: &str) -> Result<Vec<u8>, String> {
-    let entry =
-        hex::decode(text).ok().filter(|it| (1..limits::ENTRY_KEY_BYTES).contains(&it.len()));
+    let entry = hex::decode(text)
+        .ok()
+        .filter(|it| (1..limits::ENTRY_KEY_BYTES + limits::KEY_BYTES).contains(&it.len()));
     entry.ok_or_else(|| "`after` must be the `next` of an earlier page".into())
 }
 
@@ -149,7 +163,7 @@ pub(super) fn run(
     query: &Query,
     most: u32,
 ) -> Result<Page, Stop> {
-    let Bounds { low, high, shards, limit } =
+    let Bounds { low, high, shards, limit, after_long } =
         Bounds::of(index, query, most).map_err(|problem| Stop::abort("bad_query", problem))?;
     indexes.require_ready(scope, index)?;
     let (is_descending, wanted) = (query.descending, limit + 1);
@@ -167,7 +181,7 @@ pub(super) fn run(
     let share = wanted.min(2 * wanted / shards.len() + 8);
     let answers = Vec::from_iter(shards.iter().map(|shard| read(*shard, None, share)));
     let (mut found, mut unfinished) = (Found::new(), Vec::new());
-    for (shard, answer) in shards.into_iter().zip(answers) {
+    for (shard, answer) in shards.iter().copied().zip(answers) {
         let part = answer?;
         unfinished.extend(part.get(share - 1).map(|(last, _)| (shard, last.clone())));
         found.extend(part);
@@ -181,8 +195,26 @@ pub(super) fn run(
         found.extend(answer?);
     }
     found.sort_by(|a, b| order(&a.0, &b.0));
+    found.truncate(wanted);
 
-    let next = (found.len() > limit).then(|| hex::encode(&found[limit - 1].0));
+    // A page may begin or end among the entries of one stem, whose order only all of them can tell.
+    let last = found.get(limit).filter(|(_, long_key)| !long_key.is_empty());
+    if let Some(stem) = last.map(|(entry, long_key)| rank(entry, long_key).0.to_vec()) {
+        found.retain(|(entry, long_key)| long_key.is_empty() || rank(entry, long_key).0 != stem);
+        found.extend(read_stem(indexes, scope, (index, &shards), &stem)?);
+    }
+    if let Some((stem, last)) = after_long {
+        let all = read_stem(indexes, scope, (index, &shards), &stem)?;
+        found.extend(all.into_iter().filter(|(_, long_key)| order(long_key, &last).is_gt()));
+    }
+    found.sort_by(|a, b| {
+        let (a, b) = (rank(&a.0, &a.1), rank(&b.0, &b.1));
+        order(a.0, b.0).then_with(|| order(a.1, b.1))
+    });
+
+    let cursor =
+        |(entry, long_key): &(ByteBuf, ByteBuf)| hex::encode(entry) + &hex::encode(long_key);
+    let next = (found.len() > limit).then(|| cursor(&found[limit - 1]));
     if query.single && next.is_some() {
         let message = format!("more than one entry of `{}` has these values", index.name);
         return Err(Stop::abort("not_unique", message));
@@ -190,6 +222,33 @@ pub(super) fn run(
     let entries = found.iter().take(limit).map(|(key, value)| decode(index, key, value));
     // A run that has stopped may be given another index's entries, as a guess.
     Ok(Page { entries: entries.collect::<Option<_>>().ok_or(Stop::Pending)?, next })
+}
+
+/// All the entries whose keys were cut to this stem.
+fn read_stem(
+    indexes: &Indexes,
+    scope: &mut dyn Scope,
+    (index, shards): (&Index, &[u8]),
+    stem: &[u8],
+) -> Result<Found, Stop> {
+    let ((low, high), mut found) = (stem_bounds(stem), Found::new());
+    let mut unfinished = Vec::from_iter(shards.iter().map(|shard| (*shard, low.clone())));
+    while !unfinished.is_empty() {
+        let answers = Vec::from_iter(unfinished.drain(..).map(|(shard, low)| {
+            let (high, limit) = (Some(&high[..]), LONG_ENTRIES);
+            let span = Span { field: ENTRIES, low: &low, high, is_descending: false, limit };
+            let key = index.id.shard_key(shard);
+            (indexes.ask::<Found>(scope, Builtin::Scan, &key, &span), shard, low)
+        }));
+        for (answer, shard, low) in answers {
+            let entries = answer?;
+            // A guessed answer may not advance.
+            let last = entries.get(LONG_ENTRIES as usize - 1).filter(|(last, _)| **last >= low);
+            unfinished.extend(last.map(|(last, _)| (shard, [&last[..], &[0]].concat())));
+            found.extend(entries);
+        }
+    }
+    Ok(found)
 }
 
 fn decode(index: &Index, mut entry: &[u8], long_key: &[u8]) -> Option<Entry> {

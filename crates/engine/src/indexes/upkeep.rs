@@ -50,6 +50,15 @@ pub(super) fn noted_conversions(note: &[u8]) -> Vec<Conversion> {
     postcard::from_bytes::<Noted>(note).unwrap_or_default().conversions
 }
 
+/// An entity's note without what it has for indexes that are gone. No walk has removed that if the entity's
+/// type was dropped together with them.
+pub(crate) fn without_dropped(note: &[u8], application: &dyn Application) -> Vec<u8> {
+    let mut noted: Noted = postcard::from_bytes(note).expect("`store` wrote it");
+    noted.entries.retain(|it| super::is_declared(application, it.index.0));
+    noted.conversions.retain(|it| super::is_declared(application, it.index.0));
+    postcard::to_stdvec(&noted).expect("a vector takes any write")
+}
+
 /// What a function has done since the entries were last moved.
 #[derive(Default)]
 struct Changes {
@@ -119,8 +128,8 @@ impl<'a> Upkeep<'a> {
             let is_moved = self.replace(&mut noted, index.id, new.as_ref())?;
             let Some(new) = &new else { continue };
             // Only a complete index can tell that a value is free. Until then the note may be stale or missing,
-            // so any assigned value may be new, and so may the defaults of an entity without an entry.
-            if index.is_unique && (is_assigned || is_moved && self.has_only_defaults(index)?) {
+            // so any assigned value may be new, and so may the defaults of an entity that may be new.
+            if index.is_unique && (is_assigned || self.has_only_defaults(index)?) {
                 self.indexes.require_ready(self.scope, index)?;
             }
             if is_moved {
@@ -175,6 +184,7 @@ impl<'a> Upkeep<'a> {
         }
     }
 
+    /// It looks at the declared fields first, because asking the scope makes a run depend on the whole entity.
     fn exists(&mut self, noted: &mut Noted) -> Result<bool, Stop> {
         for &field in &self.of.fields {
             noted.has_field = noted.has_field || self.scope.read(field)?.is_some();
@@ -183,7 +193,7 @@ impl<'a> Upkeep<'a> {
         for &field in &self.of.fields {
             exists = exists || self.scope.count_entries(field)? > 0;
         }
-        Ok(exists)
+        Ok(exists || self.scope.exists()?)
     }
 
     fn has_only_defaults(&mut self, index: &Index) -> Result<bool, Stop> {
@@ -296,6 +306,10 @@ impl Scope for Upkeep<'_> {
         is_added
     }
 
+    fn exists(&mut self) -> Result<bool, Stop> {
+        self.scope.exists()
+    }
+
     fn delete(&mut self) {
         let noted = self.changes.deleted.take().map_or_else(|| self.noted(), Ok);
         self.stop = self.stop.take().or(noted.as_ref().err().cloned());
@@ -388,6 +402,10 @@ impl Scope for Upkeep<'_> {
 
     fn stack_factor(&self) -> usize {
         self.scope.stack_factor()
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.scope.is_interrupted()
     }
 
     fn note_out_of_stack(&mut self) {

@@ -162,10 +162,10 @@ impl<'a> Job<'a> {
     /// No call of the job runs after this transaction. Those before it in the same epoch are counted when
     /// that closes, so the last step, which is in a later epoch, gets the final counts.
     pub(super) fn cancel(mut self) -> Result<(), Stop> {
-        if self.record.progress.is_over {
-            return Ok(());
-        }
         (self.record.source, self.record.progress.is_cancelled) = (None, true);
+        if self.record.progress.is_over {
+            return self.save();
+        }
         self.record.progress.failed_steps = 0;
         self.tell_lanes(Halt)?;
         self.resume()

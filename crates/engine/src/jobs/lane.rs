@@ -4,6 +4,8 @@
 //! to the same lane, which remembers it until the job is over. So an entity is called once, even if the
 //! source lists it twice, or it moves ahead of the job's place in the source.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +15,7 @@ use crate::actions::layer::{Layer, json, read};
 use crate::actions::store::{entry, first};
 use crate::model::job::{ABORTED, BROKEN, COMMITTED, ERROR, JobCall, decode_count};
 use crate::model::timer::TIMERS;
-use crate::{FieldId, Invocation, Scope, Stop};
+use crate::{FieldId, Invocation, Scope, Stop, limits};
 
 /// Jobs that are stored depend on this number.
 const LANES: u64 = 128;
@@ -35,6 +37,14 @@ pub(super) fn lane_of(key: &str) -> u8 {
 
 pub(super) fn lane_key(job: &str, lane: u8) -> String {
     format!("{job}/{lane}")
+}
+
+/// An entity's key may be too long for a map. Its hash then stands for it, after a byte that no text has.
+fn seen_key(key: &str) -> Cow<'_, [u8]> {
+    if key.len() <= limits::ENTRY_KEY_BYTES {
+        return key.as_bytes().into();
+    }
+    [&[0xff][..], blake3::hash(key.as_bytes()).as_bytes()].concat().into()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,11 +93,12 @@ impl Lane<'_> {
         for (number, batch) in batches.iter() {
             self.scope.put_entry(INBOX, number, None)?;
             for key in postcard::from_bytes::<Vec<&str>>(batch).expect("`take` wrote it") {
-                if entry(self.scope, SEEN, key)?.is_some() {
+                let seen = seen_key(key);
+                if entry(self.scope, SEEN, &seen)?.is_some() {
                     self.add_one(REPEATED)?;
                     continue;
                 }
-                self.scope.put_entry(SEEN, key.as_bytes(), Some(b""))?;
+                self.scope.put_entry(SEEN, &seen, Some(b""))?;
                 if key.is_empty() {
                     self.scope.write(ERROR, b"bad_key: no entity has the empty key");
                     self.add_one(ABORTED)?;

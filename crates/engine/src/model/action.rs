@@ -176,6 +176,10 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a vector takes any write")
+    }
+
     pub(crate) fn decode(stored: &[u8]) -> Self {
         serde_json::from_slice(stored).expect("an engine stored this action")
     }

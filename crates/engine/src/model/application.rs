@@ -140,6 +140,10 @@ pub trait Application: Send + Sync {
         crate::limits::TRANSACTION_BYTES
     }
 
+    /// Called from another thread, to stop a function that does not end on a guess. `is_due` tells whether that
+    /// run is still going on. Only while it does may a function be stopped in a way that it does not expect.
+    fn interrupt(&self, _is_due: &(dyn Fn() -> bool + Sync)) {}
+
     /// Its [indexes](crate::indexes), whose types and fields are in the schema.
     fn indexes(&self) -> &[IndexType] {
         &[]
@@ -250,6 +254,10 @@ pub trait Scope {
         false
     }
 
+    /// Whether the running entity exists, which the data of a dropped field is enough for. The function must
+    /// first have counted each map that it has written.
+    fn exists(&mut self) -> Result<bool, Stop>;
+
     /// Deletes the running entity. It is then like one that was never written, and may be written again.
     fn delete(&mut self);
 
@@ -309,6 +317,11 @@ pub trait Scope {
 
     /// Makes [`Abort::out_of_stack`] the function's outcome, whatever it goes on to do.
     fn note_out_of_stack(&mut self) {}
+
+    /// Whether the function should end at once, with any outcome. See [`Application::interrupt`].
+    fn is_interrupted(&self) -> bool {
+        false
+    }
 }
 
 /// The value of a field.

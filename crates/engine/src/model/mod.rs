@@ -29,6 +29,7 @@ pub(crate) mod reply;
 pub(crate) mod request;
 pub(crate) mod request_hash;
 pub(crate) mod reservation;
+pub(crate) mod result_type;
 pub(crate) mod row;
 pub(crate) mod schema;
 pub(crate) mod schema_history;

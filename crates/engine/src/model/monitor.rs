@@ -51,8 +51,14 @@ pub trait Monitor: Send {
     /// The running transaction has made this many calls and reads of maps. It is told only of many.
     fn reached(&self, _reach: u32) {}
 
-    /// The running transaction has been given a predicted row. See [`CoolDown::unpredicted`](crate::CoolDown).
+    /// The running transaction has been given a predicted row or a guess, so even correct code may not end.
+    /// From now on the run may be [interrupted](crate::Application::interrupt).
     fn predicted(&self) {}
+
+    /// Whether the run is to stop. It then has no outcome, whatever its functions make of that.
+    fn is_interrupted(&self) -> bool {
+        false
+    }
 
     /// Called on the owner of a call's ID when the call has its final answer. Both are encoded. The
     /// simulator uses it to learn of calls whose IDs expire before any client hears the answer.

@@ -24,7 +24,7 @@ pub struct CoolDown {
     /// For long suspects, the [reach](crate::Monitor::reached) at which each stopped its worker. Up to
     /// there it may run on guesses, only to find the entities for its isolated retry.
     pub safe_reach: BTreeMap<RequestHash, u32>,
-    /// These functions' transactions get no predicted rows, since one has stopped a worker on such a row.
+    /// These functions' transactions get no predicted rows and no guesses, since one has stopped a worker on those.
     /// A function that ends on every real state may loop on a predicted one, and so would its next call.
     pub unpredicted: BTreeSet<FunctionId>,
     /// Suspects are deferred, and get no isolated retry yet.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::application::{Application, FunctionId, is_hash_of, version_hash};
+use super::result_type;
 use super::schema::{Claim, FieldSchema, Named, TypeSchema};
 use super::shape::Shape;
 
@@ -25,6 +26,7 @@ impl SchemaHistory {
     /// forgotten.
     #[must_use]
     pub fn with(&self, application: &dyn Application) -> Self {
+        let version = version_hash(application.version());
         let mut types = merge(&self.types, application.schema());
         for new in types.iter_mut().filter(|new| new.is_live()) {
             let old = self.types.iter().find(|old| old.stored == new.stored);
@@ -45,9 +47,11 @@ impl SchemaHistory {
                 let (name, parts) = (String::new(), vec![char::from(it).into()]);
                 Named { name, stored: SEPARATOR.into(), claim: Claim::Explicit, parts }
             }));
-            new.parts = [fields, shapes, arguments, placement].concat();
+            let known = old.iter().find(|it| it.stored == RESULTS);
+            let known = known.filter(|_| self.last_version() == Some(version)).cloned();
+            let results = Vec::from_iter(known.or_else(|| results_entry(&new.name, application)));
+            new.parts = [fields, shapes, arguments, placement, results].concat();
         }
-        let version = version_hash(application.version());
         let mut versions = self.versions.clone();
         versions.retain(|other| *other != version);
         versions.push(version);
@@ -63,6 +67,11 @@ impl SchemaHistory {
     /// Whether the version that took the checkpoint can have actions or jobs.
     pub fn has_background_work(&self) -> bool {
         self.types.iter().any(|it| super::action::is_reserved(&it.stored))
+    }
+
+    /// Whether that version has actions.
+    pub fn has_actions(&self) -> bool {
+        self.types.iter().any(|it| it.stored == super::action::TYPE)
     }
 
     /// Whether `application` is known to have the stored types of the version that took the checkpoint.
@@ -111,6 +120,23 @@ fn arguments_entry(
 pub(crate) fn argument_shapes(recorded: &[FieldSchema]) -> Option<BTreeMap<&str, &str>> {
     let parts = &recorded.iter().find(|it| it.stored == ARGUMENTS)?.parts;
     Some(parts.as_chunks().0.iter().map(|[name, shape]| (&name[..], &shape[..])).collect())
+}
+
+/// One more such field, if the application has actions. Its one part has the [result types](result_type), as JSON.
+const RESULTS: &str = "\0\0results";
+
+fn results_entry(entity: &str, application: &dyn Application) -> Option<FieldSchema> {
+    (!application.actions().is_empty() && !super::action::is_reserved(entity)).then(|| {
+        let parts = vec![serde_json::json!(result_type::all_of(application, entity)).to_string()];
+        Named { name: String::new(), stored: RESULTS.into(), claim: Claim::Explicit, parts }
+    })
+}
+
+/// By the function's name, unless the build recorded none.
+pub(crate) fn result_types(
+    recorded: &[FieldSchema],
+) -> Option<BTreeMap<String, serde_json::Value>> {
+    serde_json::from_str(recorded.iter().find(|it| it.stored == RESULTS)?.parts.first()?).ok()
 }
 
 /// One more such field, which a type has if it is placed by prefix. Its one part is the separator.

@@ -4,10 +4,25 @@ use std::borrow::Cow;
 
 use super::action::AWAITED;
 use super::extent::CopyExtent;
+use super::index::NOTED;
 use super::key::EntityKey;
-use super::row::{Row, Value};
+use super::row::{Row, Value, small_fields};
 use super::timer::TIMERS;
 use crate::FieldId;
+
+/// Whether a field or a map is the application's, even a dropped one, and not what the runtime keeps beside those.
+pub(crate) fn is_data(field: FieldId) -> bool {
+    ![TIMERS, AWAITED, NOTED].contains(&field)
+}
+
+impl Row {
+    /// Whether its entity exists, for indexes and exports alike.
+    pub(crate) fn exists(&self) -> bool {
+        let small = small_fields(&self.small).map(|(field, _)| field);
+        let large = self.large_fields().iter().map(|(field, _)| *field);
+        small.chain(large).chain(self.maps().with_entries()).any(is_data)
+    }
+}
 
 pub struct StoredEntity {
     pub(crate) key: EntityKey,
@@ -23,9 +38,7 @@ impl StoredEntity {
 
     /// False if it has only timers, or only awaits actions and jobs.
     pub fn exists(&self) -> bool {
-        !self.row.small.is_empty()
-            || !self.row.large_fields().is_empty()
-            || self.row.maps().trees().any(|(field, _)| ![TIMERS, AWAITED].contains(&field))
+        self.row.exists()
     }
 
     /// The length of its large values, also of those that were not loaded.

@@ -289,6 +289,10 @@ impl Scope for Blind<'_> {
         self.accesses.kind != Kind::Unknown
     }
 
+    fn exists(&mut self) -> Result<bool, Stop> {
+        self.needs_entity()
+    }
+
     fn delete(&mut self) {
         self.accesses.give_up();
     }

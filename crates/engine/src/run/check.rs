@@ -227,6 +227,10 @@ impl Scope for Check<'_> {
         }
     }
 
+    fn exists(&mut self) -> Result<bool, Stop> {
+        Ok(self.copy.row.exists())
+    }
+
     fn delete(&mut self) {
         if self.verdict.is_none() {
             self.count_removal(None);

@@ -13,11 +13,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::indexes::without_dropped;
+use crate::model::action::AWAITED;
 use crate::model::application::live_types;
 use crate::model::index::NOTED;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::row::{Row, Value, small_fields};
 use crate::model::schema_history::fields;
+use crate::model::stored_entity::is_data;
+use crate::model::timer::TIMERS;
 use crate::run::Catalog;
 use crate::tuning::TUNING;
 use crate::{
@@ -74,8 +78,9 @@ impl Leftovers {
             let places =
                 fields(&of.parts).flat_map(|it| Place::all_of(it, of.is_live() && it.is_live()));
             let places = places.filter(|it| it.later.as_ref().is_none_or(|ids| !ids.is_empty()));
-            let noted = (!of.is_live()).then_some(Place { id: NOTED, later: None });
-            (Catalog::tag(&of.stored), Vec::from_iter(places.chain(noted)))
+            let own = [NOTED, TIMERS, AWAITED].into_iter().filter(|_| !of.is_live());
+            let own = own.map(|id| Place { id, later: None });
+            (Catalog::tag(&of.stored), Vec::from_iter(places.chain(own)))
         });
         let types = Vec::from_iter(types.filter(|(_, places)| !places.is_empty()));
         (!types.is_empty()).then_some(Self(types))
@@ -133,12 +138,18 @@ impl Erasure {
         let live = of.iter().flat_map(|of| &of.parts).filter(|field| field.is_live());
         let place = live.flat_map(|field| Place::all_of(field, true)).find(|it| it.id == id);
         let (place, old) = (place.unwrap_or(Place { id, later: None }), to.read(&key));
-        if place.count(&old) == 0 || id == NOTED && of.is_some() {
+        if place.count(&old) == 0 || !is_data(id) && of.is_some() {
             return;
         }
         let mut new = old.clone();
         new.remove(id);
-        if place.later.is_some() || id == NOTED {
+        let note = match new.get(NOTED) {
+            Value::Small(note) => Some(without_dropped(note, application)),
+            Value::Large(note) => Some(without_dropped(&note, application)),
+            Value::Unwritten | Value::Elsewhere => None,
+        };
+        note.inspect(|note| new.set(NOTED, note));
+        if place.later.is_some() {
             return to.write(&key, &old, &new);
         }
         if let Some(tree) = old.maps().tree(id) {
@@ -146,6 +157,9 @@ impl Erasure {
             new.edit_maps(|maps| entries.for_each(|(entry, _)| maps.put(id, entry, None)));
         }
         to.write(&key, &old, &new);
+        if !is_data(id) {
+            return;
+        }
         // The keys of a dropped type go too. Its mark is under the empty key, which no entity has.
         let marked = if of.is_some() { key } else { EntityKey::new(secret, key.tag(), "") };
         let old = to.read(&marked);

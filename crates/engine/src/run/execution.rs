@@ -44,16 +44,16 @@ pub(super) fn run(
 ) -> Run {
     let application = runner.application.clone();
     let touches = std::mem::take(&mut runner.buffers.touches);
+    let may_guess = !runner.unpredicted.contains(&transaction.function);
     // Only real rows can show that a transaction frees memory.
-    let may_predict = mode == RunMode::Optimistic
-        && !transaction.history.must_free
-        && !runner.unpredicted.contains(&transaction.function);
+    let may_predict = mode == RunMode::Optimistic && !transaction.history.must_free && may_guess;
     let mut execution = Execution {
         application: &*application,
         runner,
         source,
         mode,
         may_predict,
+        may_guess,
         is_new: transaction.order.lane() == Lane::New,
         request: transaction.request,
         run: Run { touches, limit: application.transaction_bytes(), ..Run::default() },
@@ -74,6 +74,7 @@ pub(super) fn run(
         false => execution.enter(&transaction.root, transaction.invocation()),
     };
     let outcome = match execution.stop.map_or(returned, Err) {
+        _ if execution.runner.monitor.is_interrupted() => None,
         Ok(result) => Some(Ok(result)),
         Err(Stop::Abort(abort)) => {
             execution.run.output += abort.code.len() + abort.message.len();
@@ -90,6 +91,7 @@ struct Execution<'a, 'b> {
     source: &'a mut Source<'b>,
     mode: RunMode,
     may_predict: bool,
+    may_guess: bool,
     is_new: bool,
     request: RequestHash,
     run: Run,
@@ -329,7 +331,11 @@ impl Execution<'_, '_> {
         self.guesses += 1;
         let real = (self.calls + self.map_reads).saturating_sub(self.guesses);
         let limit = self.runner.guesses.limit(self.run.touches[0].function, real);
-        if self.guesses <= limit { Ok(()) } else { Err(Stop::Pending) }
+        if self.guesses > limit || !self.may_guess {
+            return Err(Stop::Pending);
+        }
+        self.runner.monitor.predicted();
+        Ok(())
     }
 
     /// The running entity's excerpt lacks some entries. Fails unless the run may go on with a guess.

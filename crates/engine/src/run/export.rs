@@ -117,7 +117,9 @@ impl Exporter {
     /// The entities of a partition into which a selection was loaded, in order of key. They include
     /// those that have only timers. Each shows at most `max_entries` of a sorted map or of its timers.
     pub fn entities(partition: &Partition, max_entries: usize) -> Vec<StoredEntity> {
-        let entities = partition.rows().map(|(key, row)| StoredEntity { key, row, max_entries });
+        // The empty key holds only the mark of a purge.
+        let rows = partition.rows().filter(|(key, _)| !key.name().is_empty());
+        let entities = rows.map(|(key, row)| StoredEntity { key, row, max_entries });
         let mut entities = Vec::from_iter(entities);
         entities.sort_unstable_by(|a, b| a.key.bytes().cmp(b.key.bytes()));
         entities

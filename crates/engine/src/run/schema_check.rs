@@ -66,6 +66,8 @@ struct StoredType {
     fields: BTreeMap<FieldId, StoredField>,
     /// The new version's functions by name, and what the arguments of their timers mean.
     functions: BTreeMap<String, (FunctionId, Result<Meaning, String>)>,
+    /// Those that can take an action's result.
+    receivers: BTreeMap<String, actions::Receiver>,
 }
 
 /// The values of one field that have been through the same conversions.
@@ -333,7 +335,16 @@ impl StoredType {
         }));
         let live = reader.as_ref().ok().and_then(Option::as_deref);
         let separator = live.and_then(|name| application.place_by_prefix(name));
-        Self { name: old_type.name.clone(), reader, separator, fields: by_id, functions }
+        let mut new = Self {
+            name: old_type.name.clone(),
+            reader,
+            separator,
+            fields: by_id,
+            functions,
+            receivers: BTreeMap::new(),
+        };
+        new.find_receivers(old_type, application, history);
+        new
     }
 
     /// An entity that was stored under another placement would never be found again.

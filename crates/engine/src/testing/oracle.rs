@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crate::indexes::{CATALOG, Declared, Edit};
 use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES, SHORT_ENTRY_BYTES, TIMER_KEY_DIVISOR};
 use crate::model::key::EntityKey;
+use crate::model::stored_entity::is_data;
 use crate::model::timer::{TIMERS, Timer, TimerId};
 use crate::model::{index, job};
 use crate::run::schedule::Scheduled;
@@ -402,6 +403,14 @@ impl Scope for Serial<'_> {
 
     fn erase(&mut self, field: FieldId) {
         self.written.insert(self.place(field), None);
+    }
+
+    fn exists(&mut self) -> Result<bool, Stop> {
+        let places = self.place(FieldId(0))..=self.place(FieldId(u32::MAX));
+        let all = self.oracle.fields.range(places.clone()).chain(self.written.range(places));
+        Ok(all.map(|((_, field), _)| *field).filter(|field| is_data(*field)).any(|field| {
+            matches!(self.value(field), Some(Value::Plain(_))) || !self.map(field).is_empty()
+        }))
     }
 
     fn delete(&mut self) {

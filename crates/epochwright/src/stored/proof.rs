@@ -16,6 +16,8 @@ pub struct Proof {
     pub passes: bool,
     /// Some part is a float or an [`Integer`](crate::Integer), and so may be infinite or huge.
     pub has_special_numbers: bool,
+    /// Some part is read through another type, and may refuse a value.
+    pub has_conversions: bool,
 }
 
 /// The proofs for one function.
@@ -42,12 +44,14 @@ impl Proof {
             is_fully_declared: true,
             passes: round_trips,
             has_special_numbers: false,
+            has_conversions: false,
         };
         let mut seen = BTreeSet::new();
         while let Some(ty) = open.pop() {
             let kind = (ty.kind)();
             proof.is_fully_declared &= !matches!(kind, Kind::Opaque);
             proof.passes = proof.passes && json_keeps_parts(&kind);
+            proof.has_conversions |= matches!(kind, Kind::Converted(_));
             proof.has_special_numbers |=
                 matches!(kind, Kind::Float { .. }) || ty.id == TypeId::of::<crate::Integer>();
             open.extend(parts(&kind).into_iter().filter(|it| seen.insert(it.id)));

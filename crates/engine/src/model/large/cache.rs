@@ -136,7 +136,8 @@ mod tests {
         values[0].read();
         cache.shrink(600, true, |_| ());
         assert_eq!((held(), cache.bytes()), ([true, false, false, true], 600));
-        assert_eq!(values[1], Large::new([2; 300].into()));
+        assert_eq!(values[1].value_id(), Large::new([2; 300].into()).value_id());
+        assert_ne!(values[1], Large::new([2; 300].into()), "the store may have lost it");
         assert_ne!(values[1], values[2]);
     }
 

@@ -4,7 +4,7 @@
 //! row share the cell, those kept for rollback included, and a write replaces it with a new one. So
 //! a cell always stands for the same bytes, and emptying or filling it changes no state:
 //!
-//! - Values are compared, and go into the digest, by their hashes. Neither depends on what is in memory.
+//! - Values go into the digest by their hashes, which do not depend on what is in memory.
 //! - A partition is loaded with empty cells, and the [cache] empties cold ones.
 //! - A value from the store fills a cell only if its hash matches, so a late or stale one does no harm.
 
@@ -100,6 +100,11 @@ impl ValueId {
     }
 }
 
+/// Whether `id`, as a snapshot stores it, identifies `value`.
+pub fn is_value_id_of(id: &[u8], value: &[u8]) -> bool {
+    ValueId::decode(id).is_ok_and(|id| blake3::hash(value) == id.hash)
+}
+
 impl Large {
     pub(crate) fn new(value: Arc<[u8]>) -> Self {
         let bytes = value.len() as u32;
@@ -165,15 +170,15 @@ impl Large {
     }
 }
 
+/// Bytes that are written over an empty cell always differ from it, since the store may have lost them.
 impl PartialEq for Large {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Elsewhere(a), Self::Elsewhere(b)) => a == b,
             _ if self.shares_cell(other) => true,
-            (Self::Held(a, _), Self::Held(b, _)) if a == b => match self.value().zip(other.value())
-            {
-                Some((a, b)) => a == b,
-                None => self.value_id() == other.value_id(),
+            (Self::Held(a, _), Self::Held(b, _)) if a == b => match (self.value(), other.value()) {
+                (None, None) => self.value_id() == other.value_id(),
+                (a, b) => a == b,
             },
             _ => false,
         }

@@ -70,6 +70,11 @@ impl Maps {
         self.0.iter().map(|(field, map)| (*field, &map.tree))
     }
 
+    /// The maps that have any entries, here or with the entity's owner.
+    pub(crate) fn with_entries(&self) -> impl Iterator<Item = FieldId> {
+        self.0.iter().map(|(field, _)| *field).filter(|field| self.len(*field) > 0)
+    }
+
     pub(crate) fn tree(&self, field: FieldId) -> Option<&Tree> {
         self.get(field).map(|map| &map.tree)
     }

@@ -156,6 +156,33 @@ impl Shape {
         nodes.to_string()
     }
 
+    /// Whether `new` says the same about every value of this shape. Only its enums may have gained members.
+    pub(crate) fn is_kept_by(&self, new: &Self) -> bool {
+        let without_names = |node: &Node| {
+            let mut parts = serde_json::json!(node);
+            (parts["names"], parts["tags"]) = Default::default();
+            parts
+        };
+        self.0.len() == new.0.len()
+            && self.0.iter().zip(&new.0).all(|(old, new)| {
+                old.names.iter().all(|it| new.names.contains(it))
+                    && new.tags.starts_with(&old.tags)
+                    && without_names(old) == without_names(new)
+            })
+    }
+
+    /// The shape `old` of a function's only parameter, with the name that this has in the shape `new`.
+    pub(crate) fn with_parameter_of(old: &str, new: &str) -> Option<String> {
+        fn only(shape: &mut Shape) -> Option<&mut Member> {
+            let members = &mut shape.0.first_mut()?.records.first_mut()?.members;
+            if let [member] = &mut members[..] { Some(member) } else { None }
+        }
+        let (mut old, mut new) = (Self::parse(old).ok()?, Self::parse(new).ok()?);
+        let (was, is) = only(&mut old).zip(only(&mut new)).filter(|it| it.0.name != it.1.name)?;
+        (was.name, was.code) = (is.name.clone(), is.code.clone());
+        Some(old.to_text())
+    }
+
     /// Whether a type of the same shape may still take a value for something else.
     pub(crate) fn has_opaque_parts(&self) -> bool {
         self.0.iter().any(|node| node.is_opaque)

@@ -61,7 +61,7 @@ pub struct Node {
     pub definition: Option<(u64, bool)>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Tag {
     /// What the code calls the variant.

@@ -70,6 +70,11 @@ impl Scope for Execution<'_, '_> {
         is_added
     }
 
+    fn exists(&mut self) -> Result<bool, Stop> {
+        self.run.touches[self.current].accesses.give_up();
+        Ok(self.copy().row.exists())
+    }
+
     fn delete(&mut self) {
         self.count_removal(None).ok();
         self.copy().delete();
@@ -218,6 +223,10 @@ impl Scope for Execution<'_, '_> {
 
     fn stack_factor(&self) -> usize {
         self.runner.stack_factor
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.runner.monitor.is_interrupted()
     }
 
     fn note_out_of_stack(&mut self) {

@@ -1,14 +1,50 @@
 //! Whether a version can finish an action that another has started.
 
-use super::{SchemaCheck, StoredType, Unreadable};
+use super::{Meaning, SchemaCheck, StoredType, Unreadable};
 use crate::model::action::{
-    Given, Outcome, Record, continuation_arguments, split_queue_key, start_function,
+    Given, Outcome, Record, State, continuation_arguments, split_queue_key, start_function,
 };
 use crate::model::key::EntityKey;
+use crate::model::result_type;
+use crate::model::schema_history::{argument_shapes, result_types};
 use crate::run::Catalog;
+use crate::{Application, FunctionId, SchemaHistory, Shape, TypeSchema};
 
 const REMEDY: &str = "Keep it as it was until `actions list` shows none that need it, and give the \
                       new one another name";
+
+/// A function as the continuation that gets a result. Only its parameter's type counts, and not its name.
+pub(super) struct Receiver {
+    call: (FunctionId, Result<Meaning, String>),
+    /// Both hold if the old build recorded nothing about them.
+    took_a_result: bool,
+    keeps_its_type: bool,
+}
+
+impl StoredType {
+    pub(super) fn find_receivers(
+        &mut self,
+        old_type: &TypeSchema,
+        application: &dyn Application,
+        history: &SchemaHistory,
+    ) {
+        let Ok(Some(entity)) = &self.reader else { return };
+        let (shapes, types) = (argument_shapes(&old_type.parts), result_types(&old_type.parts));
+        for (name, new) in result_type::all_of(application, entity) {
+            let id = self.functions[&name].0;
+            let was = shapes.as_ref().map(|it| *it.get(&*name).unwrap_or(&Shape::PLAIN));
+            let is = application.arguments_shape(id);
+            let renamed = was.and_then(|was| Shape::with_parameter_of(was, is));
+            let old = types.as_ref().map_or(Some(&new), |it| it.get(&name));
+            let receiver = Receiver {
+                call: (id, Meaning::new(renamed.as_deref().or(was), is, application, history)),
+                took_a_result: old.is_some(),
+                keeps_its_type: old.is_some_and(|old| result_type::includes(&new, old)),
+            };
+            self.receivers.insert(name, receiver);
+        }
+    }
+}
 
 impl SchemaCheck {
     /// Names the entity that started the action, since its queue means nothing to a user.
@@ -49,13 +85,41 @@ impl SchemaCheck {
             };
             let parameter = self.application.continuation_parameter(found.0, given);
             let parameter = parameter.map_err(|problem| format!("{problem}. {REMEDY}"))?;
-            if let Some(Outcome::Result(json)) = record.outcome.as_ref().filter(|_| given == result)
-            {
+            let receiver = starter.and_then(|it| it.receivers.get(function));
+            let Some(receiver) = receiver.filter(|_| given == result) else { continue };
+            // A runner's result counts even after its lease has run out, which leaves the action in doubt.
+            let may_be_reported =
+                record.is_in_doubt || matches!(record.state, State::Running { .. });
+            if let Some(Outcome::Result(json)) = &record.outcome {
+                if !receiver.took_a_result {
+                    return Err(format!(
+                        "`{function}` did not take its result before, and could misread it. {REMEDY}"
+                    ));
+                }
                 let arguments = continuation_arguments(parameter, json);
                 let what = format_args!("the arguments with its result for `{function}`");
-                self.check_call(found, what, arguments.as_bytes(), REMEDY)?;
+                self.check_call(&receiver.call, what, arguments.as_bytes(), REMEDY)?;
+            } else if may_be_reported
+                && !(receiver.keeps_its_type && receiver.call.1.as_ref()?.keeps_every_value())
+            {
+                return Err(format!(
+                    "an attempt may still report a result, which `{function}` could misread. {REMEDY}"
+                ));
             }
         }
         Ok(())
+    }
+}
+
+impl Meaning {
+    /// For a value that the old version has yet to send, and that therefore cannot be checked.
+    fn keeps_every_value(&self) -> bool {
+        match self {
+            Self::Same => true,
+            Self::Compared { old, new, other_version, .. } => {
+                old.is_kept_by(new) && (other_version.is_none() || !old.has_opaque_parts())
+            }
+            Self::Unrecorded { .. } => false,
+        }
     }
 }
