@@ -8,7 +8,7 @@ import sys
 import threading
 import traceback
 import typing
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from types import MethodType
@@ -16,12 +16,14 @@ from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar, over
 
 import msgspec
 
-from . import _native
+from . import _native, _pydantic
+from ._arguments import Arguments
 from ._declaration import declare
 from ._declared import Declared
 from ._entity import Entity, Value
-from ._function import Arguments, Function, declare_arguments, result_encoder
-from ._members import place
+from ._function import Function, result_encoder
+from ._members import abort, place
+from ._rivals import find_rivals
 from ._shape import arguments_shape
 
 P = ParamSpec("P")
@@ -76,17 +78,27 @@ class Start(Generic[R]):
         self._action, self._arguments = action, arguments
 
     def _start(self, entity: Entity, continuations: Iterable[Any]) -> str:
-        functions = [_continuation(entity, it) for it in continuations]
-        return self._action.native.start(self._arguments, functions)
+        then, _, undo = functions = [_function_of(entity, it) for it in continuations]
+        for function in filter(None, (then, undo)):
+            if rivals := self._action.rivals.get(function.native):
+                problem = f"`{function.name}` could take {rivals}; give them `Literal` tags"
+                raise abort("bad_continuation", problem)
+        natives = [it.native if it else None for it in functions]
+        return self._action.native.start(self._arguments, natives)
 
 
 def _continuation(entity: Entity, method: Any) -> _native.Function | None:
+    function = _function_of(entity, method)
+    return function.native if function else None
+
+
+def _function_of(entity: Entity, method: Any) -> Function | None:
     if method is None:
         return None
     if getattr(method, "__self__", None) is entity:
         for name, function in declare(typing.cast(Any, type(entity))).items():
             if getattr(type(entity), name, None) is method.__func__:
-                return function.native
+                return function
     name = getattr(method, "__name__", type(method).__name__)
     raise TypeError(
         f"`{name}` cannot be a continuation; name one of this entity's functions, as in "
@@ -103,6 +115,8 @@ class Action(Generic[P, R]):
     def __init__(self, function: Callable[..., Any], policy: tuple[int, int, timedelta, timedelta]):
         functools.update_wrapper(self, function)
         self.function, self._policy = function, policy
+        #: By function: which result it would misread as a continuation, if any.
+        self.rivals: dict[_native.Function, str | None] = {}
         declared_actions.append(self)
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> Start[R]:
@@ -121,7 +135,7 @@ class Action(Generic[P, R]):
         name, first = self.__name__, next(iter(inspect.signature(self.function).parameters), None)
         if first is None or self._hints.get(first, Attempt) is not Attempt:
             raise TypeError(f"{name}: an action's first parameter is an `Attempt`")
-        return declare_arguments(name, name, MethodType(self.function, self), self._hints)
+        return Arguments(name, name, MethodType(self.function, self), self._hints)
 
     @functools.cached_property
     def result(self) -> Declared:
@@ -134,11 +148,19 @@ class Action(Generic[P, R]):
 
     @functools.cached_property
     def _encode_result(self) -> Callable[[Any], bytes]:
-        return result_encoder(self.__name__, self.result)
+        return result_encoder(self.__name__, self.result, is_of_an_action=True)
 
     @functools.cached_property
     def _threads(self) -> ThreadPoolExecutor:
         return ThreadPoolExecutor(self._policy[1], self.__name__)
+
+    def takers(self, functions: Sequence[Function]) -> dict[int, str | None]:
+        """Those that can be its continuations. Their types may be wider than its result's."""
+        found = takers(functions, self.result.hint)
+        for function in (functions[index] for index in found):
+            for it in msgspec.structs.fields(function.arguments_type):
+                self.rivals[function.native] = find_rivals(self.result.hint, it.type)
+        return found
 
     def returned(self, result: Any) -> Ending:
         json = self._encode_result(result)
@@ -299,6 +321,7 @@ def takers(functions: Iterable[Function], given: Any) -> dict[int, str | None]:
 
 def _members(hint: Any) -> set[str]:
     """The alternatives of a union, without their constraints."""
+    hint = _pydantic.written_hint(hint)
     if typing.get_origin(hint) is typing.Annotated:
         return _members(typing.get_args(hint)[0])
     if typing.get_origin(hint) in (typing.Union, type(int | str)):

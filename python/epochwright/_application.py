@@ -37,9 +37,7 @@ def application(
     for action in actions:
         if named.setdefault(action.__name__, action) is not action:
             raise TypeError(f"two actions are named `{action.__name__}`; rename one")
-    with_takers = [
-        (it.native, takers(functions, it.result.hint)) for _, it in sorted(named.items())
-    ]
+    with_takers = [(it.native, it.takers(functions)) for _, it in sorted(named.items())]
     _owners.claim(_owners.packages_of(by_name.values()))
     _ambient.guard()
     _arithmetic.adopt()

@@ -140,11 +140,11 @@ def _check(members: Iterable[Any], texts: list[Any], is_set: bool) -> None:
 
 
 def _members(kind: kinds.Type, items: Iterable[msgspec.Raw]) -> Iterable[Any]:
-    return map(msgspec.json.Decoder(_hint(kind), dec_hook=_pydantic.decode).decode, items)
+    return map(msgspec.json.Decoder(hint_of(kind), dec_hook=_pydantic.decode).decode, items)
 
 
 def _keys(kind: kinds.Type, texts: Iterable[str]) -> Iterable[Any]:
-    if (hint := _hint(kind)) in (str, Any):
+    if (hint := hint_of(kind)) in (str, Any):
         return texts
     decode = msgspec.json.Decoder(dict[hint, int]).decode  # type: ignore[valid-type]
     keys = ((text, *decode(msgspec.json.encode({text: 0}))) for text in texts)
@@ -179,25 +179,25 @@ def _types_at(kind: kinds.Type, place: int | str) -> Iterable[kinds.Type]:
     return [kind.item_type] if isinstance(kind, kinds.CollectionType) else []
 
 
-def _hint(kind: kinds.Type) -> Any:
+def hint_of(kind: kinds.Type) -> Any:
     """From the type of a member or a key back to a hint, without its constraints."""
     generic: Any = tuple
     match kind:
         case kinds.Metadata():
-            return _hint(kind.type)
+            return hint_of(kind.type)
         case kinds.UnionType():
             generic = Union
-            return generic[tuple(map(_hint, kind.types))]
+            return generic[tuple(map(hint_of, kind.types))]
         case kinds.LiteralType():
             generic = Literal
             return generic[kind.values]
         case kinds.TupleType():
-            return generic[tuple(map(_hint, kind.item_types))]
+            return generic[tuple(map(hint_of, kind.item_types))]
         case kinds.VarTupleType():
-            return generic[_hint(kind.item_type), ...]
+            return generic[hint_of(kind.item_type), ...]
         case kinds.FrozenSetType():
             generic = frozenset
-            return generic[_hint(kind.item_type)]
+            return generic[hint_of(kind.item_type)]
         case kinds.CustomType():
             return Any
     return getattr(kind, "cls", _SCALARS.get(type(kind), Any))

@@ -67,20 +67,19 @@ class Connection:
         future: Future[T] = Future()
         # A call that was sent cannot be taken back.
         future.set_running_or_notify_cancel()
-        if room:
-            # A future's callback runs on the one thread that could make room.
-            room.enter(may_wait=threading.current_thread() is not self._thread)
+        # A future's callback runs on the one thread that could make room.
+        place = room.enter(may_wait=threading.current_thread() is not self._thread) if room else 0
 
         def settle(answer: T, error: Exception | None) -> None:
             if room:
-                room.leave()
+                room.leave(place)
             _resolve(future, answer, error)
 
         try:
             self.start(read, settle, None, question, args)
         except Exception:
             if room:
-                room.leave()
+                room.leave(place)
             raise
         return future
 
@@ -106,19 +105,19 @@ class Connection:
     ) -> T:
         """Like `ask`. A request keeps its place until it is answered, even if it is cancelled."""
         self._check_process()
-        is_extra = False if room.try_enter() else await room.wait()
+        place = room.try_enter() or await room.wait()
         loop = asyncio.get_running_loop()
         future: asyncio.Future[T] = loop.create_future()
 
         def settle(answer: T, error: Exception | None) -> None:
-            room.leave(is_extra)
+            room.leave(place)
             if not future.cancelled():
                 _resolve(future, answer, error)
 
         try:
             self.start(read, settle, loop, question, args)
         except BaseException:
-            room.leave(is_extra)
+            room.leave(place)
             raise
         return await future
 

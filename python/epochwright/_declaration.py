@@ -13,6 +13,7 @@ from msgspec import inspect as kinds
 from . import _constraints, _hints, _members, _native, _pydantic, _schema, _stored
 from ._additions import additions
 from ._declared import Declared
+from ._direct_calls import check_direct_calls
 from ._entity import Entity
 from ._field_type import field_type
 from ._function import Function as Function
@@ -62,6 +63,13 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     for name in options.keys() - hints.keys():
         raise TypeError(f"{entity.__name__}.{name} needs a type hint to be a field")
     indexes = {name: it for name, it in sorted(vars(entity).items()) if isinstance(it, Index)}
+    for name in (name for name, it in options.items() if it.unique):
+        index = indexes.get(f"by_{name}")
+        if index is None or (index._fields, index._unique) != ((name,), True):
+            raise TypeError(
+                f"{entity.__name__}.{name} is unique, so `by_{name}` must be its index; rename "
+                "the other member of that name"
+            )
     hints = {name: hint for name, hint in hints.items() if name not in indexes}
     for name in members.keys() - hints.keys() - indexes.keys():
         if isinstance(members[name], SortedMap):
@@ -103,7 +111,7 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
         for name, (owner, member) in written.items()
         if inspect.isfunction(member) and not name.startswith("_")
     }
-    _members.check_direct_calls(entity)
+    check_direct_calls(entity)
     _members.guard_hidden_names(entity, {*hints})
     entity._reference = reference_type(entity, functions.values())
     return functions
@@ -125,7 +133,9 @@ def _refuse_idle_members(entity: type, members: dict[str, Any]) -> None:
     for name in (name for name, it in members.items() if isinstance(it, functools.cached_property)):
         raise TypeError(f"{entity.__name__}.{name} has nowhere to keep its value; use `@property`")
     for name in (name for name, it in members.items() if not inspect.isfunction(it)):
-        if any(_members.is_marked(members[name], mark) for mark in ("_internal", "_read_only")):
+        if any(
+            _members.is_marked(name, members[name], mark) for mark in ("_internal", "_read_only")
+        ):
             raise TypeError(
                 f"{entity.__name__}.{name} is a `{type(members[name]).__name__}`, so it cannot be "
                 "a function; its outermost decorator must return a plain `def` that takes `self`"

@@ -68,6 +68,22 @@ class Declared:
         checked = check_part(self.check, self.decode(json)) if self.check else read
         return value if checked is read or _stored.is_identical(checked, read) else checked
 
+    def fit(self, value: Any) -> Any:
+        """Like `enforce`, but plain data takes the declared class, as if it were sent.
+
+        Under a type without constraints, the value may have what JSON lacks.
+        """
+        read = msgspec.UNSET
+        if not self.is_constrained:
+            # It may still fit as it would if it were sent, such as an enum's member for a `str`.
+            with contextlib.suppress(msgspec.ValidationError):
+                read = check_part(self.check or _unchecked, msgspec.convert(value, self.hint))
+        if read is msgspec.UNSET:
+            if (checked := self.enforce(value)) is not value:
+                return checked
+            read = self.decode(to_json(value))
+        return value if _has_classes_of(value, read) else read
+
     def _walk(self, where: str, hint: Any) -> _Part:
         inner, notes = _hints.unwrap(hint)
         if _is_for_pydantic(inner):
@@ -153,6 +169,7 @@ class Declared:
 
     def _record(self, where: str, hint: Any, cls: type) -> _Part:
         _refuse_skipped_code(where, cls)
+        _hints.given_types(getattr(cls, "__parameters__", ()), typing.get_args(hint))
         if converters := _converters(where, cls):
             self.runs_own_code = self._has_checks = True
         checks: dict[str, Check] = {}
@@ -171,6 +188,28 @@ class Declared:
         if not checks:
             self._records[place] = _Part(hint, classes)
         return self._records[place]
+
+
+def _has_classes_of(value: Any, read: Any) -> bool:
+    """Whether each part can stand for what it was read as. One collection can for another."""
+    arrays, pairs = (list, tuple, set, frozenset), [(value, read)]
+    for one, other in pairs:
+        if one is other or (type(one), type(other)) == (int, float):
+            continue
+        if isinstance(one, dict) and isinstance(other, dict):
+            pairs += zip([*one, *one.values()], [*other, *other.values()], strict=False)
+        elif isinstance(one, arrays if type(other) in arrays else type(other)):
+            if isinstance(one, set | frozenset) or isinstance(other, set | frozenset):
+                classes = tuple({*map(type, other)})
+                if not all(isinstance(it, classes) for it in one):
+                    return False
+            elif isinstance(one, arrays):
+                pairs += zip(one, other, strict=False)
+            names = _hints.member_names(type(other))
+            pairs += ((getattr(one, it, None), getattr(other, it, None)) for it in names)
+        else:
+            return False
+    return True
 
 
 def _shown(hint: Any) -> str:

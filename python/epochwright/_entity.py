@@ -35,8 +35,13 @@ _MICROSECOND = timedelta(microseconds=1)
 class Abort(BaseException):
     """Undoes the whole transaction. The client gets `code`, for programs, and `message`.
 
-    It is not an `Exception`, so `except Exception` lets it pass.
+    It is not an `Exception`, so `except Exception` lets it pass. Once it is raised, the
+    transaction aborts even if it is caught.
     """
+
+    def __new__(cls, *args: Any, **kwargs: Any) -> Self:
+        _native.note_abort(made := super().__new__(cls, *args))
+        return made
 
     def __init__(self, code: str, message: str = "") -> None:
         super().__init__(code, message)

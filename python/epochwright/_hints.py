@@ -43,8 +43,7 @@ def unwrap(hint: Any) -> tuple[Any, list[Any]]:
         elif isinstance(hint, TypeVar) and not getattr(hint, "has_default", bool)():
             hint = hint.__bound__ or union(hint.__constraints__ or [Any])
         elif type(alias := origin or hint).__name__ == "TypeAliasType":
-            given = dict(zip(alias.__type_params__, arguments, strict=False))
-            hint = substitute(alias.__value__, given)
+            hint = substitute(alias.__value__, given_types(alias.__type_params__, arguments))
         else:
             return types.NoneType if hint is None else hint, notes
 
@@ -57,8 +56,7 @@ def qualifier(hint: Any) -> Any:
 
 def is_annotated(hint: Any) -> bool:
     """Whether it has an annotation outside the members of its records."""
-    inner, notes = unwrap(hint)
-    return bool(notes) or any(map(is_annotated, typing.get_args(inner)))
+    return bool(_all_notes(hint))
 
 
 def union(alternatives: abc.Iterable[Any]) -> Any:
@@ -77,13 +75,32 @@ def substitute(hint: Any, given: dict[Any, Any]) -> Any:
     return subscript(hint, (given.get(it, it) for it in parameters)) if parameters else hint
 
 
+def given_types(parameters: abc.Iterable[Any], arguments: abc.Iterable[Any]) -> dict[Any, Any]:
+    """By type parameter. Each replaces its parameter's bound, so it must have those constraints."""
+    given = dict(zip(parameters, arguments, strict=False))
+    for parameter, argument in given.items():
+        for note in _all_notes(getattr(parameter, "__bound__", None)):
+            if not isinstance(note, str) and note not in _all_notes(argument):
+                raise TypeError(
+                    f"nothing would enforce `{note!r}`, from the bound of `{parameter}`, on "
+                    f"`{argument}`; put it into that type too"
+                )
+    return given
+
+
+def _all_notes(hint: Any) -> list[Any]:
+    """Its annotations, outside the members of its records."""
+    inner, notes = unwrap(hint)
+    return notes + [note for part in typing.get_args(inner) for note in _all_notes(part)]
+
+
 def type_arguments(cls: type) -> dict[type, dict[Any, Any]]:
     """For each class that this one derives from, the types that it gave to its parameters."""
     found: dict[type, dict[Any, Any]] = {base: {} for base in cls.__mro__}
     for derived in cls.__mro__:
         for base in vars(derived).get("__orig_bases__", ()):
             parameters = getattr(origin := typing.get_origin(base), "__parameters__", ())
-            for parameter, argument in zip(parameters, typing.get_args(base), strict=False):
+            for parameter, argument in given_types(parameters, typing.get_args(base)).items():
                 found[origin].setdefault(parameter, substitute(argument, found[derived]))
     return found
 

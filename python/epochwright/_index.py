@@ -47,6 +47,9 @@ class Page(msgspec.Struct, frozen=True):
     #: Where the next page begins, if there are more entries.
     next: str | None
 
+    def __bool__(self) -> bool:
+        return bool(self.entries)
+
     def keys(self) -> list[str]:
         """The keys of its entities."""
         return [entry.key for entry in self.entries]
@@ -67,11 +70,11 @@ class _Selection(Generic[R]):
 
     def range(self, start: object = None, stop: object = None) -> Self:
         """Keeps those whose part after the prefix is at least `start` and below `stop`."""
-        return self._with(start=start, stop=stop)
+        return self._bounded("start", start)._bounded("stop", stop)
 
     def starts_with(self, text: str) -> Self:
         """Keeps those whose part after the prefix begins with this text."""
-        return self._with(starts_with=text)
+        return self._bounded("starts_with", text)
 
     def after(self, next: str | None, /) -> Self:
         """Goes on from the `next` of an earlier page. With `None` it begins at the start."""
@@ -79,6 +82,14 @@ class _Selection(Generic[R]):
 
     def __iter__(self) -> NoReturn:
         raise TypeError("a query needs a limit, as in `ascending(100).entries`")
+
+    def _bounded(self, part: str, bound: object) -> Self:
+        """Only the index knows which of two bounds is the tighter, so a second one is refused."""
+        if bound is None:
+            return self._with()
+        if self._parts.get(part, bound) is not bound and self._parts[part] != bound:
+            raise TypeError(f"this query has a `{part}` already; give only one")
+        return self._with(**{part: bound})
 
     def _with(self, **parts: Any) -> Self:
         kind: Any = Query if isinstance(self, Query) else type(self)
@@ -112,6 +123,10 @@ class Query(_Selection[bytes]):
         """Its highest entries, the highest first."""
         return _read_page(self._ask(limit=limit, descending=True))
 
+    def __bool__(self) -> bool:
+        """Whether it has any entry. Outside a function, a type's index is only a declaration."""
+        return (self._index is not None and not _native.is_running()) or bool(self.ascending(1))
+
     def _job_source(self, of: object) -> tuple[_native.JobSource, "type[Entity]"]:
         if self._index is None:
             raise TypeError("a job takes a part of an index, such as `Order.by_show.prefix(show)`")
@@ -123,6 +138,9 @@ class Query(_Selection[bytes]):
 
 class AsyncQuery(_Selection[Awaitable[bytes]]):
     """`Query` for asyncio."""
+
+    def __bool__(self) -> NoReturn:
+        raise TypeError("to see whether a query has entries, write `await query.ascending(1)`")
 
     async def get(self, *values: object) -> str | None:
         return next(iter(_read_page(await self.prefix(*values)._ask(single=True)).keys()), None)

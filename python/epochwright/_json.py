@@ -1,41 +1,80 @@
 """JSON for arguments, results and events."""
 
 import enum
+import itertools
 import math
 import operator
-import re
-from collections.abc import Callable, Collection
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from datetime import datetime, time, timedelta
 from typing import Any
 
 import msgspec
 
 from . import _pydantic
 from ._constraints import check_floats
+from ._hints import member_names
 from ._stored import ERRORS, with_members
 
-_encode = msgspec.json.Encoder(enc_hook=_pydantic.encode).encode
-as_arguments = msgspec.json.Encoder(enc_hook=_pydantic.encode_argument).encode
-#: How an infinity or a NaN begins in MessagePack. Other values may contain these bytes too.
-_NOT_FINITE = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
+in_full = msgspec.json.Encoder(enc_hook=_pydantic.encode).encode
+without_unset = msgspec.json.Encoder(enc_hook=_pydantic.encode_without_unset).encode
+_ALWAYS_KEPT = frozenset((str, int, bool, type(None)))
+_MINUTE = timedelta(minutes=1)
 _NAMES = {"inf": "Infinity", "-inf": "-Infinity", "nan": "NaN"}
 
 
-def to_json(value: Any, encode: Callable[[Any], bytes] = _encode) -> bytes:
-    """Raises for an infinity or a NaN, which JSON lacks and msgspec would turn into `null`."""
-    json = encode(value)
-    # `in` would first try to take it for a number, which costs more than the encoding.
-    if value is not None and json.find(b"null") >= 0 and _may_not_be_finite(value):
-        check_floats(msgspec.to_builtins(value, enc_hook=_opened))
+class Changed(ValueError):
+    """A value would not arrive as it was given."""
+
+
+def to_json(value: Any, encode: Callable[[Any], bytes] = in_full) -> bytes:
+    """Raises for a part that JSON would show as another value, whatever type it is read with."""
+    json, parts = encode(value), [value]
+    # What a model's serializer leaves out may contain itself.
+    entered: set[int] = set()
+    for part in parts:
+        if type(part) in _ALWAYS_KEPT or id(part) in entered:
+            continue
+        entered.add(id(part))
+        if isinstance(part, dict):
+            parts += part.values()
+            if (classes := {*map(type, part)}) != {str}:
+                parts += (key for key in part if not isinstance(key, float))
+                if len(classes) > 1 and len({to_json(it).strip(b'"') for it in part}) < len(part):
+                    raise Changed("two keys of a `dict` would be written alike")
+        elif isinstance(part, (list, tuple, set, frozenset, deque)):
+            parts += part
+        elif isinstance(part, float):
+            check_floats(part)
+        elif isinstance(part, msgspec.Struct):
+            parts += _written_members(part)
+        elif isinstance(part, (datetime, time)):
+            if (offset := part.utcoffset()) is None and part.tzinfo:
+                raise Changed(f"{part} would lose its time zone")
+            if offset and offset % _MINUTE:
+                raise Changed(f"the offset of {part} is not in whole minutes")
+        elif isinstance(part, enum.Enum):
+            parts.append(part.value)
+        elif _pydantic.is_model(type(part)):
+            parts += _pydantic.written_members(part)
+        elif _pydantic.is_secret(type(part)) and in_full(str(part)) in json:
+            raise Changed("a secret would be sent as asterisks; use its `get_secret_value()`")
+        else:
+            parts += (getattr(part, name, None) for name in member_names(type(part)))
     return json
 
 
-def _opened(value: Any) -> Any:
-    return _pydantic.encode(value) if _pydantic.owns(type(value)) else None
+def _written_members(record: msgspec.Struct) -> Iterable[Any]:
+    members = msgspec.structs.astuple(record)
+    if not record.__struct_config__.omit_defaults:
+        return members
+    pairs = itertools.zip_longest(members[::-1], record.__struct_defaults__[::-1])
+    return (member for member, default in pairs if member is not default)
 
 
 def for_export(value: Any) -> bytes:
     """What JSON lacks becomes text: an infinity, a NaN, or a key such as a tuple or a record."""
-    return _encode(_with_text(value))
+    return in_full(_with_text(value))
 
 
 def _with_text(value: Any) -> Any:
@@ -61,8 +100,8 @@ def _with_text(value: Any) -> Any:
         return value if all(map(operator.is_, items, value)) else items
     if isinstance(value, dict):
         # Two NaNs are different keys with one name, so no dict can hold the result.
-        items = [*map(_encode, map(_with_text, value.values()))]
-        pairs = (_encode(name) + b":" + it for name, it in zip(_names(value), items, strict=True))
+        items = [*map(in_full, map(_with_text, value.values()))]
+        pairs = (in_full(name) + b":" + it for name, it in zip(_names(value), items, strict=True))
         return msgspec.Raw(b"{%b}" % b",".join(pairs)) if value else value
     return with_members(value, _with_text)
 
@@ -70,14 +109,7 @@ def _with_text(value: Any) -> Any:
 def _names(keys: Collection[Any]) -> Collection[str]:
     if all(type(it) is str for it in keys):
         return keys
-    texts = [_encode(_with_text(it)).decode() for it in keys]
+    texts = [in_full(_with_text(it)).decode() for it in keys]
     names = [msgspec.json.decode(it) if it[0] == '"' else it for it in texts]
     # Such as `None` and "null".
     return names if len(set(names)) == len(names) else texts
-
-
-def _may_not_be_finite(value: Any) -> bool:
-    try:
-        return bool(_NOT_FINITE.search(msgspec.msgpack.encode(value)))
-    except (OverflowError, TypeError, ValueError):
-        return True

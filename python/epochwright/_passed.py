@@ -1,88 +1,307 @@
-"""The check that an argument or a result reaches another function without a loss.
+"""The rule for each argument and result: it arrives as it was given, or it is refused.
 
-A value may take the declared type on its way, as a list that is passed for a tuple does. So this is
-less strict than the check of a stored value: it looks only for what has gone or has changed.
+The sender decodes its own JSON with the receiver's type, and compares the two values as a field
+does. Nearly all are identical. The walk here looks into the others, and allows one difference: a
+part whose class the receiver's type does not allow may take the declared class, if it loses
+nothing. So a list may be passed for a tuple, or a `dict` for a record. But no record or enum
+becomes another. Under `Any`, only a tuple or a subclass of one of JSON's own classes becomes plain.
+A datetime is its time and its offset, which are all that JSON has of it.
 """
 
 import contextlib
-from collections.abc import Iterable
-from collections.abc import Set as AbstractSet
-from datetime import date, datetime, time, timedelta
+import functools
+import itertools
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from datetime import datetime, time
 from decimal import Decimal
 from enum import Enum
-from typing import Any
-from uuid import UUID
+from types import NoneType
+from typing import Any, NamedTuple
 
-from ._hints import member_names
-from ._stored import is_identical
+import msgspec
+from msgspec import inspect as kinds
 
-_SEQUENCES = (list, tuple)
+from . import _hints, _pydantic
+from ._collisions import hint_of
+from ._constraints import check_part
+from ._hashing import class_of
+from ._json import Changed, to_json
+from ._stored import attributes, is_identical
+
 _SETS = (set, frozenset)
-_SINGLE = (int, float, Decimal, str, bytes, date, time, timedelta, UUID, Enum)
+_ARRAYS = (list, tuple, deque, *_SETS)
+_BYTES = (bytes, bytearray, memoryview)
+_NUMBERS = (int, float, Decimal)
+_PLAIN_JSON = (NoneType, bool, int, float, str, list, dict)
+_CLASSES: dict[type, type] = {
+    **{type(kinds.type_info(it)): it for it in (*_hints.SCALARS, list, tuple, dict, *_SETS)},
+    kinds.TupleType: tuple,
+    kinds.TypedDictType: dict,
+}
 
 
-def find_loss(sent: Any, read: Any, is_its_own: bool = True) -> str | None:
-    """What `sent` has and `read` has not. That was decoded from its own JSON, or another's."""
+class Untyped(Changed):
+    """A value would become plain JSON where the type says `Any`."""
+
+
+class _Part(NamedTuple):
+    sent: Any
+    read: Any
+    #: What the receiver may have declared for it. Nothing stands for `Any`.
+    types: Sequence[kinds.Type]
+    #: It is plain input to a validator or a `__post_init__`, which may change it this once.
+    is_input: bool = False
+
+
+class Receiver:
+    """The type that a value is read with."""
+
+    def __init__(self, hint: Any, decode: Callable[[bytes], Any]) -> None:
+        self._type, self._decode = kinds.type_info(hint), decode
+
+    def read(self, json: bytes) -> Any:
+        """Raises `Invalid` if the type does not allow it."""
+        return check_part(self._decode, json)
+
+    def check(self, sent: Any, read: Any, takes_json: bool = False) -> None:
+        """Raises `Changed` unless `read`, which was decoded from the JSON of `sent`, is the same.
+
+        A receiver that `takes_json`, such as a client, expects plain JSON where the type says
+        `Any`, the declared record in place of its subclass, and no private attribute.
+        """
+        _check(_Part(sent, read, [self._type]), takes_json)
+
+
+def _check(whole: _Part, takes_json: bool) -> None:
     # Recursion would give up on values that msgspec can still encode.
-    pairs = [(sent, read)]
-    while pairs:
-        if is_identical(*(pair := pairs.pop())):
-            continue
-        found = is_its_own and _find_change(*pair) or _compare(*pair)
-        if isinstance(found, str):
-            return found
-        pairs.extend(found)
-    return None
+    parts = [whole]
+    while parts:
+        part = parts.pop()
+        if not is_identical(part.sent, part.read):
+            parts += _compare(part, takes_json)
 
 
-def _find_change(sent: Any, read: Any) -> str | None:
-    """As a `__post_init__` makes when it runs a second time, or a member that is not encoded."""
-    if isinstance(sent, _SEQUENCES) and type(read) in _SEQUENCES and len(sent) != len(read):
-        return f"a `{type(sent).__name__}` would arrive with another length"
-    if type(sent) is type(read) and isinstance(sent, _SINGLE):
-        # A NaN, or a time in a repeated hour, is not equal to its copy, but is written alike.
-        if str(sent) != str(read) and sent != read:
-            return f"a `{type(sent).__name__}` would arrive with another value"
-    return None
-
-
-def _compare(sent: Any, read: Any) -> str | Iterable[tuple[Any, Any]]:
-    """A loss, or the pairs of parts that may have one."""
-    kind = type(sent)
-    if isinstance(sent, int) and isinstance(read, float) and float(sent) != sent:
-        return f"{sent} would be rounded to a `float`"
-    if isinstance(sent, datetime | time) and isinstance(read, datetime | time):
-        if sent.tzinfo and not read.tzinfo:
-            return f"{sent} would lose its time zone"
-        rest = (sent.utcoffset() or timedelta()) % timedelta(minutes=1)
-        return f"the offset of {sent} is not in whole minutes" if rest else ()
-    if isinstance(sent, _SEQUENCES + _SETS) and isinstance(read, _SEQUENCES):
-        return _paired(sent, read)
+def _compare(part: _Part, takes_json: bool) -> Iterable[_Part]:
+    """Raises for a change at the top of a value, and returns the parts that may have one."""
+    sent, read = part.sent, part.read
+    if sent is msgspec.UNSET or msgspec.Raw in (type(sent), type(read)):
+        return ()
+    cls = getattr(type(sent), "_stands_for", type(sent))
+    types = [*_alternatives(part.types)]
+    adopted = [it.cls for it in types if isinstance(it, kinds.CustomType)]
+    types = [it for it in types if not isinstance(it, kinds.CustomType | kinds.NoneType)]
+    if _is_record(cls):
+        part = _Part(sent, read, types, any(map(_pydantic.has_outer_validator, adopted)))
+    else:
+        part = _Part(sent, read, types, part.is_input or bool(adopted))
+    if cls is not type(read):
+        is_untyped = type(read) in _PLAIN_JSON and (not types or kinds.AnyType() in types)
+        if is_untyped and takes_json:
+            return ()
+        if is_untyped and cls is not tuple and not isinstance(sent, type(read)):
+            advice = "; declare its type in place of `Any`, or convert it"
+            raise Untyped(*_other_class(part, advice).args)
+        if len(types) > 1 and cls in map(_class, types) and not is_untyped:
+            raise _other_class(part, "; give the union's alternatives tags that tell them apart")
+        if takes_json and _is_record(cls) and isinstance(sent, type(read)) and len(types) == 1:
+            return _members(part, takes_json)
+        if all(_is_record(it) or issubclass(it, Enum) for it in (cls, type(read))):
+            raise _other_class(part, "; declare its own class, or a union of tagged records")
+        if getattr(read, "__pydantic_root_model__", False):
+            return [part._replace(read=read.root)]
+        if getattr(sent, "__pydantic_root_model__", False):
+            return [part._replace(sent=sent.root)]
+    if isinstance(sent, _ARRAYS) and isinstance(read, _ARRAYS):
+        return _items(part, takes_json)
     if isinstance(sent, dict) and isinstance(read, dict):
-        if len(read) < len(sent):
-            return "an entry of a `dict` would be lost"
-        return _paired([*sent, *sent.values()], [*read, *read.values()])
-    if isinstance(sent, _SEQUENCES + _SETS) and isinstance(read, _SETS):
-        return next(filter(None, (_find_loss_in_set(it, read) for it in sent)), "") or ()
-    if (names := member_names(kind)) and (kept := member_names(type(read))):
-        for name in (name for name in names if name not in kept):
-            return f"a `{type(read).__name__}` has no place for `{kind.__name__}.{name}`"
-        return [(getattr(sent, name, None), getattr(read, name, None)) for name in names]
+        if takes_json and _fields(part):
+            return _entries(part._replace(sent={it: sent[it] for it in sent if it in read}))
+        return _entries(part)
+    if _is_record(cls) or _is_record(type(read)):
+        return (_members if cls is type(read) else _converted_members)(part, takes_json)
+    if not _is_same_single(part, takes_json):
+        raise _other_value(part) if cls is type(read) else _other_class(part)
     return ()
 
 
-def _paired(sent: Any, read: Any) -> Iterable[tuple[Any, Any]]:
-    return zip(sent, read, strict=True) if len(sent) == len(read) else ()
+def _other_class(part: _Part, advice: str = "") -> Changed:
+    sent, read = type(part.sent), type(part.read)
+    if kept := _hints.member_names(read):
+        for name in (it for it in _hints.member_names(sent) if it not in kept):
+            return Changed(f"a `{read.__name__}` has no place for `{sent.__name__}.{name}`{advice}")
+    return Changed(f"a `{sent.__name__}` would arrive as a `{read.__name__}`{advice}")
 
 
-def _find_loss_in_set(item: Any, read: AbstractSet[Any]) -> str | None:
-    """A set's items have lost their order. So one is whole if any of those could hold all of it."""
-    with contextlib.suppress(TypeError):
-        if item in read:
-            return None
-    losses = []
-    for other in read:
-        if not (loss := find_loss(item, other, is_its_own=False)):
-            return None
-        losses.append(loss)
-    return min(losses, default=None)
+def _other_value(part: _Part) -> Changed:
+    return Changed(f"a `{type(part.sent).__name__}` would arrive with another value")
+
+
+def _alternatives(types: Iterable[kinds.Type]) -> Iterator[kinds.Type]:
+    """One of Pydantic's types comes both as itself and as what it holds."""
+    for kind in types:
+        match kind:
+            case kinds.Metadata(type=inner):
+                yield from _alternatives([inner])
+            case kinds.UnionType(types=choices):
+                yield from _alternatives(choices)
+            case kinds.CustomType(cls=cls):
+                yield kind
+                yield from _alternatives([_pydantic.outlines.get(cls, kinds.AnyType())])
+            case _:
+                yield kind
+
+
+def _class(kind: kinds.Type) -> type | None:
+    return _CLASSES.get(type(kind)) or (class_of(kind) if hasattr(kind, "cls") else None)
+
+
+def _is_record(cls: type) -> bool:
+    return _hints.is_record(cls) or _pydantic.is_model(cls)
+
+
+def _is_same_single(part: _Part, takes_json: bool) -> bool:
+    sent, read = part.sent, part.read
+    if isinstance(sent, datetime | time) and isinstance(read, datetime | time):
+        return part.is_input or sent.isoformat() == read.isoformat()
+    if isinstance(sent, int) and isinstance(read, float) and float(sent) != sent:
+        if takes_json:
+            return True
+        raise Changed(f"{sent} would be rounded to a `float`")
+    if sent == read or (part.is_input and not (isinstance(sent, _BYTES) and type(read) is str)):
+        return True
+    if type(sent) is type(read) or isinstance(sent, _BYTES) or isinstance(read, _BYTES):
+        return False
+    if type(sent) in _NUMBERS and type(read) in _NUMBERS:
+        return Decimal(str(sent)) == Decimal(str(read))
+    if takes_json and to_json(sent).decode() == read:
+        # JSON's keys are text.
+        return True
+    # Text may spell a time or a UUID in several ways.
+    return type(sent) is str or to_json(sent) == to_json(read)
+
+
+def _items(part: _Part, takes_json: bool) -> Iterable[_Part]:
+    sent, read, types, is_input = part
+    has_defaults = hasattr(read, "_fields") and len(read) > len(sent)
+    if len(sent) != len(read) and not has_defaults and not (read and isinstance(read, _SETS)):
+        if is_input:
+            return ()
+        raise Changed(f"a `{type(sent).__name__}` would arrive with another length")
+    each = [it.item_type for it in types if isinstance(it, kinds.CollectionType)]
+    by_place = [it.item_types for it in types if isinstance(it, kinds.TupleType)]
+    by_place.append(tuple(it.type for it in _fields(part)))
+    places = [
+        _Part(None, item, each + [it[at] for it in by_place if at < len(it)], is_input)
+        for at, item in enumerate(read)
+    ]
+    if isinstance(sent, _SETS) or isinstance(read, _SETS):
+        return _in_any_order(sent, places, takes_json)
+    return [place._replace(sent=item) for item, place in zip(sent, places, strict=False)]
+
+
+def _in_any_order(sent: Iterable[Any], places: list[_Part], takes_json: bool) -> Iterator[_Part]:
+    def holds(item: Any, place: _Part) -> bool:
+        with contextlib.suppress(Changed):
+            _check(place._replace(sent=item), takes_json)
+            return True
+        return False
+
+    by_json = {to_json(it.read): it for it in places}
+    for item in sent:
+        json = to_json(item)
+        likely = by_json.get(json) or by_json.get(_as_read(json, places[0].types), places[0])
+        if not any(map(functools.partial(holds, item), itertools.chain([likely], places))):
+            yield likely._replace(sent=item)
+
+
+def _as_read(json: bytes, types: Sequence[kinds.Type]) -> bytes:
+    """An item's JSON once it has taken its type. Searching for it would take quadratic time."""
+    for kind in types:
+        with contextlib.suppress(Exception):
+            return to_json(msgspec.json.decode(json, type=hint_of(kind), dec_hook=_pydantic.decode))
+    return json
+
+
+def _entries(part: _Part) -> Iterator[_Part]:
+    sent, read, types, is_input = part
+    if len(sent) != len(read):
+        if is_input:
+            return
+        raise Changed("an entry of a `dict` would be lost")
+    dicts = [it for it in types if isinstance(it, kinds.DictType)]
+    keys, values = [it.key_type for it in dicts], [it.value_type for it in dicts]
+    fields = _fields(part)
+    # Only an `OrderedDict` differs from one with another order.
+    equal = {} if isinstance(sent, OrderedDict) else {key: key for key in read}
+    for key, in_its_place in zip(sent, read, strict=True):
+        yield _Part(key, read_key := equal.get(key, in_its_place), keys, is_input)
+        own = [it.type for it in fields if it.name == key]
+        yield _Part(sent[key], read[read_key], values + own, is_input)
+
+
+def _fields(part: _Part) -> list[kinds.Field]:
+    """Those of the record or the `TypedDict` that was read."""
+    own = (it for it in part.types if _class(it) is type(part.read))
+    return [field for it in own for field in getattr(it, "fields", ())]
+
+
+def _members(part: _Part, takes_json: bool) -> Iterator[_Part]:
+    """Those of two records of one class, or those that a subclass has from the declared one."""
+    sent, read = (
+        _shown(it) | ({} if takes_json else attributes(it)) for it in (part.sent, part.read)
+    )
+    if type(part.sent) is not type(part.read):
+        sent = {name: it for name, it in sent.items() if name in read}
+    for name in sorted(sent.keys() ^ read.keys()):
+        raise Changed(f"`{type(part.sent).__name__}.{name}` would not arrive as it is")
+    types: dict[str, Sequence[kinds.Type]] = {it.name: [it.type] for it in _fields(part)}
+    if getattr(part.read, "__pydantic_root_model__", False):
+        types = {"root": part.types}
+    return (_Part(sent[it], read[it], types.get(it, ()), part.is_input) for it in sent)
+
+
+def _shown(record: Any) -> dict[str, Any]:
+    """Its members, with a model's extra ones."""
+    members = {it: getattr(record, it, msgspec.UNSET) for it in _hints.member_names(type(record))}
+    return members | _pydantic.extra_members(record)
+
+
+def _converted_members(part: _Part, takes_json: bool) -> Iterator[_Part]:
+    """Those of a record that arrives as a collection, or of a collection that arrives as one."""
+    sent, read = part.sent, part.read
+    hooks = ("__post_init__", "__attrs_post_init__", "__pydantic_validator__")
+    is_input = part.is_input or any(hasattr(type(read), it) for it in hooks)
+    if isinstance(read, dict):
+        names = {name: key for key, name in _json_names(type(sent)).items()}
+        members = {names.get(name, name): it for name, it in _shown(sent).items()}
+        members = {key: it for key, it in members.items() if it is not msgspec.UNSET}
+        for key in (it for it in members if it not in read and not is_input):
+            raise Changed(f"`{type(sent).__name__}.{key}` would not arrive; pass a `dict` instead")
+        yield part._replace(sent=members, read={it: read[it] for it in members if it in read})
+    elif isinstance(sent, dict):
+        names, members = _json_names(type(read)), _shown(read)
+        types = {it.name: [it.type] for it in _fields(part)}
+        tag = read.__struct_config__.tag_field if isinstance(read, msgspec.Struct) else None
+        for key, value in sent.items():
+            if (name := names.get(key, key)) in members and (key in names or name not in types):
+                yield _Part(value, members[name], types.get(name, ()), is_input)
+            elif not (key == tag or takes_json or _pydantic.may_read_other_names(type(read))):
+                raise Changed(f"a `{type(read).__name__}` has no place for `{key}`")
+    elif isinstance(read, msgspec.Struct):
+        for item, field in zip(sent, itertools.chain(_fields(part), [None]), strict=False):
+            if field is None:
+                raise _other_class(part)
+            yield _Part(item, getattr(read, field.name), [field.type], is_input)
+    elif isinstance(sent, msgspec.Struct):
+        yield part._replace(sent=[*msgspec.structs.astuple(sent)], read=[*read])
+    elif not part.is_input:
+        raise _other_class(part)
+
+
+def _json_names(record: Any) -> dict[str, str]:
+    """From the names that a record reads to its members. The one that it writes comes last."""
+    names = _hints.member_names(record)
+    found = dict(zip(getattr(record, "__struct_encode_fields__", names), names, strict=False))
+    fields = getattr(record, "__pydantic_fields__", {})
+    return found | {it.serialization_alias or name: name for name, it in fields.items()}

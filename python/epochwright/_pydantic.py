@@ -41,6 +41,40 @@ def owns(hint: Any) -> bool:
     return hasattr(cls, "__pydantic_validator__") or hasattr(cls, "__get_pydantic_core_schema__")
 
 
+def is_secret(cls: Any) -> bool:
+    bases = getattr(cls, "__mro__", ())
+    return any(it.__name__ == "_SecretBase" and package_of(it) == "pydantic" for it in bases)
+
+
+def extra_members(record: Any) -> dict[str, Any]:
+    return getattr(record, "__pydantic_extra__", None) or {}
+
+
+def written_members(model: Any) -> list[Any]:
+    names = (name for name, field in model.__pydantic_fields__.items() if not field.exclude)
+    return [*map(vars(model).get, names), *extra_members(model).values()]
+
+
+def has_outer_validator(adopted: type) -> bool:
+    """Whether its hint has a validator beyond those that have run when a model was made."""
+    notes = _hints.unwrap(adopted.hint)[1] if isinstance(adopted, _StandIn) else ()
+    return any(type(note).__name__.endswith("Validator") for note in notes)
+
+
+def may_read_other_names(cls: Any) -> bool:
+    """Whether its input may have keys that it uses, but does not write."""
+    if not (decorators := getattr(cls, "__pydantic_decorators__", None)):
+        return False
+    fields = cls.__pydantic_fields__.values()
+    has_alias = any(it.validation_alias != it.serialization_alias for it in fields)
+    return has_alias or any(it.info.mode != "after" for it in decorators.model_validators.values())
+
+
+def written_hint(hint: Any) -> Any:
+    """Undoes `adopt`."""
+    return hint.hint if isinstance(hint, _StandIn) else hint
+
+
 def adopt(where: str, hint: Any) -> type:
     """A class for msgspec to decode, which has Pydantic decode this hint."""
     is_plain = isinstance(hint, type) and is_model(hint)
@@ -81,26 +115,42 @@ def encode(value: Any, exclude: Any = None) -> Any:
     )
 
 
-def encode_argument(value: Any) -> Any:
-    """Leaves out what was never set, so that the callee's `exclude_unset` does so too."""
-    return encode(value, _unset(value) or None)
+def encode_without_unset(value: Any, for_any_base: bool = False) -> Any:
+    """Leaves out what was never set, so that the callee's `exclude_unset` does so too.
+
+    A form `for_any_base` keeps the members for which a base class has another default.
+    """
+    return encode(value, _unset(value, for_any_base) or None)
 
 
-def _unset(value: Any) -> dict[Any, Any]:
+def shows_if_set(cls: Any, name: str) -> bool:
+    """Whether a callee can tell that this member was given. A `Literal`, which may tell the models
+    of a union apart, is always sent."""
+    if not is_model(cls):
+        return False
+    return typing.get_origin(cls.__pydantic_fields__[name].annotation) is not Literal
+
+
+def _is_default(cls: type, name: str, value: Any) -> bool:
+    """It is also true if the class has no such member."""
+    if not (field := getattr(cls, "__pydantic_fields__", {}).get(name)):
+        return True
+    is_empty = field.default_factory in (list, dict, set)
+    return bool(value == (field.default_factory() if is_empty else field.default))
+
+
+def _unset(value: Any, for_any_base: bool) -> dict[Any, Any]:
     found: dict[Any, Any] = {}
     if is_model(type(value)) and not value.__pydantic_root_model__:
-        for name, field in value.__pydantic_fields__.items():
-            # A `Literal` may tell the models of a union apart.
-            is_tag = typing.get_origin(field.annotation) is Literal
-            if name not in value.model_fields_set and not is_tag:
-                is_empty = field.default_factory in (list, dict, set)
-                default = field.default_factory() if is_empty else field.default
-                if getattr(value, name, None) == default:
+        for name in value.__pydantic_fields__:
+            if name not in value.model_fields_set and shows_if_set(type(value), name):
+                readers = type(value).__mro__ if for_any_base else [type(value)]
+                if all(_is_default(it, name, getattr(value, name, None)) for it in readers):
                     found[name] = True
         value = vars(value)
     if isinstance(value, dict | list | tuple):
         parts = value.items() if isinstance(value, dict) else enumerate(value)
-        return {at: inner for at, part in parts if (inner := _unset(part))} | found
+        return {at: inner for at, part in parts if (inner := _unset(part, for_any_base))} | found
     return found
 
 
@@ -175,7 +225,7 @@ class _Outline:
     def _other(self, where: str, hint: Any, in_model: bool) -> kinds.Type:
         cls, arguments = typing.get_origin(hint) or hint, typing.get_args(hint)
         bases = [it.__name__ for it in getattr(cls, "__mro__", ()) if package_of(it) == "pydantic"]
-        if "_SecretBase" in bases:
+        if is_secret(cls):
             raise TypeError(f"{where}: a secret would be sent and stored as asterisks; use `str`")
         if {"FutureDate", "FutureDatetime", "PastDate", "PastDatetime"} & {*bases}:
             raise TypeError(f"{where}: `{bases[0]}` reads the clock; compare with `self.now()`")

@@ -1,16 +1,19 @@
 """References from outside the application, shared by the clients and the test kit."""
 
+import functools
 import zlib
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from ._declaration import declare, to_json
+from ._declaration import declare
 from ._entity import Entity
-from ._index import Index
-from ._json import as_arguments
-from ._set_order import with_sorted_sets
+from ._index import AsyncQuery, Query
+from ._repeats import other_forms, without_inherited_defaults
+from ._set_order import sorted_json
+
+Q = TypeVar("Q", Query, AsyncQuery)
 
 
 class Call(NamedTuple):
@@ -20,16 +23,23 @@ class Call(NamedTuple):
     arguments: bytes
     decode_result: Callable[[bytes], Any]
     read_only: bool = False
+    #: See `_repeats.py`.
+    other_forms: Callable[[], list[bytes]] = list
 
 
-def _sorted_json(arguments: Any) -> bytes:
-    return to_json(with_sorted_sets(arguments), as_arguments)
+def remote_query(kind: type[Q], index: Query | str, send: Callable[[Call], Any]) -> Q:
+    """An index, or a part of one, whose pages are reads. A read's key only chooses its worker."""
+    if isinstance(index, str):
+        name, parts = index, {}
+    elif isinstance(index, Query) and (whole := index._index) is not None:
+        name, parts = f"{whole._entity._name}.{whole._name}", index._parts
+    else:
+        raise TypeError('`index` takes an index, such as `Order.by_show` or "order.by_show"')
 
+    def read(query: bytes) -> Any:
+        return send(Call("$indexes", str(zlib.crc32(query) % 256), name, query, bytes, True))
 
-def query_call(index: Index | str, query: bytes) -> Call:
-    """The read that a query of an index is. Its key only chooses the worker that runs it."""
-    name = index if isinstance(index, str) else f"{index._entity._name}.{index._name}"
-    return Call("$indexes", str(zlib.crc32(query) % 256), name, query, bytes, read_only=True)
+    return kind(read, None, **parts)
 
 
 class Remote:
@@ -57,20 +67,24 @@ class Remote:
             raise AttributeError(name)
         entity, key, send = self._entity, self._key, self._send
         if isinstance(entity, str):
-            return lambda **named: send(
-                Call(entity, key, name, _sorted_json(named), msgspec.json.decode)
-            )
+            return lambda **named: send(_call_by_name(entity, key, name, named))
         function = declare(entity).get(name)
         if function is None:
             raise AttributeError(f"{entity.__name__} has no function `{name}`")
-        decode = function.decode_result
+        arguments, decode = function.arguments, function.decode_result
 
-        def encode(*args: Any, **named: Any) -> bytes:
-            text = function.encode_arguments(*args, **named)
-            if text.find(b"[") < 0:
-                return text
-            return _sorted_json(function.arguments_type(*args, **named))
+        def call(*args: Any, **named: Any) -> Any:
+            json = arguments.send(*args, **named)
+            others = functools.partial(other_forms, arguments, json)
+            return send(Call(entity._name, key, name, json, decode, function.read_only, others))
 
-        return lambda *args, **named: send(
-            Call(entity._name, key, name, encode(*args, **named), decode, function.read_only)
-        )
+        return call
+
+
+def _call_by_name(entity: str, key: str, function: str, arguments: dict[str, Any]) -> Call:
+    json = sorted_json(arguments)
+    # The caller may have changed its objects by the time that this is needed.
+    short = sorted_json(arguments, without_inherited_defaults) if json.count(b"{") > 1 else json
+    return Call(
+        entity, key, function, json, msgspec.json.decode, False, lambda: [*{short} - {json}]
+    )

@@ -5,13 +5,20 @@ differs between processes, and between equal sets that were filled in different 
 """
 
 import operator
+from collections import deque
+from collections.abc import Callable
 from typing import Any
 
-import msgspec
-
-from ._stored import with_members
+from ._json import in_full, to_json
+from ._pydantic import extra_members
+from ._stored import replaced, with_members
 
 _PLAIN = frozenset((str, int, float, bool, bytes, type(None)))
+
+
+def sorted_json(value: Any, encode: Callable[[Any], bytes] = in_full) -> bytes:
+    json = to_json(value, encode)
+    return json if json.find(b"[") < 0 else encode(with_sorted_sets(value))
 
 
 def with_sorted_sets(value: Any) -> Any:
@@ -26,11 +33,13 @@ def with_sorted_sets(value: Any) -> Any:
             return value
         if set(map(type, value)) in ({int}, {str}):
             return sorted(value)
-        return sorted(map(with_sorted_sets, value), key=msgspec.json.encode)
-    if isinstance(value, list | tuple):
+        return sorted(map(with_sorted_sets, value), key=in_full)
+    if isinstance(value, list | tuple | deque):
         items = list(map(with_sorted_sets, value))
         return value if all(map(operator.is_, items, value)) else items
     if isinstance(value, dict):
         members = {name: with_sorted_sets(member) for name, member in value.items()}
         return value if all(map(operator.is_, members.values(), value.values())) else members
+    if (extra := extra_members(value)) and (changed := with_sorted_sets(extra)) is not extra:
+        value = replaced(value, {"__pydantic_extra__": changed})
     return with_members(value, with_sorted_sets)

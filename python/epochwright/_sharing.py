@@ -25,6 +25,11 @@ def is_mutable(value: Any) -> bool:
     return isinstance(value, MutableSequence | MutableMapping | MutableSet)
 
 
+def needs_a_copy(default: Any) -> bool:
+    """Whether calls must not share this default of a parameter."""
+    return is_mutable(default) or _pydantic.owns(type(default))
+
+
 def is_sealed(record: object) -> bool:
     """Whether it is a part of an immutable field that the running function has read or saved."""
     values, parts = _native.sealed_values()

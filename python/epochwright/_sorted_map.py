@@ -98,6 +98,9 @@ class SortedMap(Generic[K, V]):
 
     __reversed__ = __iter__
 
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a copy would change with the map; read it, as in `all().ascending(100)`")
+
     def first(self) -> tuple[K, V] | None:
         """The entry with the lowest key."""
         return next(iter(self.all().ascending(1)), None)
@@ -170,6 +173,9 @@ class Range(Generic[K, V]):
     def descending(self, limit: int) -> list[tuple[K, V]]:
         """Its highest entries, the highest first. The limit is as for `ascending`."""
         return self._read(True, limit)
+
+    def __bool__(self) -> bool:
+        return bool(self._storage.native.read(self._low, self._high, False, 1))
 
     def __iter__(self) -> NoReturn:
         _abort("range_too_large", "a range needs a limit, as in `ascending(100)`")

@@ -172,6 +172,11 @@ def _attributes(names: list[str], value: Any) -> dict[str, Any]:
     }
 
 
+def attributes(record: Any) -> dict[str, Any]:
+    """All that tells a record from another of its class."""
+    return _model_attributes(member_names(type(record)), record)
+
+
 def _model_attributes(names: list[str], value: Any) -> dict[str, Any]:
     """Every member of a model is stored, so all count as set when it is read."""
     return _attributes(names, value) | {"__pydantic_fields_set__": None}

@@ -7,14 +7,15 @@ from concurrent.futures import Future
 from datetime import timedelta
 from os import PathLike
 from typing import Any, Literal, Self, TypeVar, overload
+from weakref import WeakKeyDictionary
 
 import msgspec
 
 from ._connection import Connection
 from ._entity import Entity
 from ._errors import Aborted, Rejected
-from ._index import AsyncQuery, Index, Query
-from ._remote import Call, Remote, query_call
+from ._index import AsyncQuery, Query
+from ._remote import Call, Remote, remote_query
 from ._rooms import AsyncRoom, Room
 
 E = TypeVar("E", bound=Entity)
@@ -95,7 +96,7 @@ def _read_value(text: str) -> Any:
 
 
 def _question(connection: Connection, call: Call, id: str | None, as_read: bool) -> _Question:
-    entity, key, function, arguments, decode_result, read_only = call
+    entity, key, function, arguments, decode_result, read_only, other_forms = call
 
     def read(text: str) -> Any:
         reply = _read_undecoded(text)
@@ -106,7 +107,8 @@ def _question(connection: Connection, call: Call, id: str | None, as_read: bool)
 
     def send(ticket: int) -> None:
         target, is_read = (entity, key, function), as_read or (read_only and id is None)
-        connection.native.call(ticket, target, arguments, id, is_read, connection.traceparent())
+        forms, trace = None if id is None else other_forms, connection.traceparent()
+        connection.native.call(ticket, target, arguments, forms, id, is_read, trace)
 
     return read, send
 
@@ -165,9 +167,9 @@ class Client:
 
         return Remote(entity, key, send)
 
-    def index(self, index: Index | str) -> Query:
+    def index(self, index: Query | str) -> Query:
         """All of an index, such as `Order.by_show` or `"order.by_show"`. Its pages are reads."""
-        return Query(lambda query: self._call(query_call(index, query), None), None)
+        return remote_query(Query, index, lambda call: self._call(call, None))
 
     def request(self, id: str) -> Reply | None:
         """The final reply to a request, or `None` if none with this ID has been run so far."""
@@ -226,7 +228,8 @@ class AsyncClient:
         traceparent: Callable[[], str | None] | None = None,
     ) -> None:
         self._connection = Connection(gateways, token, ca, timeout, id_lifetime, traceparent)
-        self._rooms = defaultdict[_Lane, AsyncRoom](AsyncRoom)
+        # By event loop, since one that has closed never gives its places back.
+        self._rooms = WeakKeyDictionary[asyncio.AbstractEventLoop, dict[_Lane, AsyncRoom]]()
 
     def entity(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """A reference whose methods are awaited. A call that is cancelled may still take effect."""
@@ -236,8 +239,8 @@ class AsyncClient:
         """Like `entity`, but every function is sent as a read, and must change nothing."""
         return Remote(entity, key, lambda call: self._call(call, None, True))
 
-    def index(self, index: Index | str) -> AsyncQuery:
-        return AsyncQuery(lambda query: self._call(query_call(index, query), None), None)
+    def index(self, index: Query | str) -> AsyncQuery:
+        return remote_query(AsyncQuery, index, lambda call: self._call(call, None))
 
     async def request(self, id: str) -> Reply | None:
         return await self._ask(_read_reply, self._connection.native.request, id)
@@ -268,8 +271,11 @@ class AsyncClient:
         await self.close()
 
     async def _call(self, call: Call, id: str | None, as_read: bool = False) -> Any:
-        room, connection = self._rooms[call.entity, call.function], self._connection
+        room, connection = self._room((call.entity, call.function)), self._connection
         return await connection.ask_async(room, *_question(connection, call, id, as_read))
 
     async def _ask(self, read: Callable[[str], T], question: Callable[..., None], *args: Any) -> T:
-        return await self._connection.ask_async(self._rooms[None], read, question, *args)
+        return await self._connection.ask_async(self._room(None), read, question, *args)
+
+    def _room(self, lane: _Lane) -> AsyncRoom:
+        return self._rooms.setdefault(asyncio.get_running_loop(), defaultdict(AsyncRoom))[lane]

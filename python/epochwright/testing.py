@@ -22,9 +22,9 @@ from ._action import Action, actions_beside
 from ._application import application, is_entity_type
 from ._entity import START_OF_TIME, Entity
 from ._errors import Aborted, Rejected
-from ._index import Index, Query
+from ._index import Query
 from ._kit_actions import OpenAttempt as OpenAttempt
-from ._remote import Call, Remote, query_call
+from ._remote import Call, Remote, remote_query
 from ._replica import Replicas
 from .client import Event, _read_events
 
@@ -71,9 +71,9 @@ class Kit:
         """
         return Remote(entity, key, lambda call: Queued(self._cluster, call))
 
-    def index(self, index: Index | str) -> Query:
+    def index(self, index: Query | str) -> Query:
         """All of an index, as a client reads it."""
-        return Query(lambda query: Queued(self._cluster, query_call(index, query)).result(), None)
+        return remote_query(Query, index, lambda call: Queued(self._cluster, call).result())
 
     def events(self, topic: str) -> list[Event]:
         """Every event of a topic so far, once each, in order of position and index."""

@@ -15,12 +15,14 @@ use parking_lot::Mutex;
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 
+use crate::aborts::with_unraised_aborts;
 use crate::action::{self, Action, Takers};
 use crate::export::write_json;
 use crate::field::{Field, Fields};
 use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
+use crate::interrupt::{self, Interruptible};
 use crate::recursion::{OwnLimit, with_own_limit};
 use crate::sorted_map::MapField;
 
@@ -141,7 +143,7 @@ impl Functions {
         (field, maps.iter().map(Py::get).find(|map| map.ids.contains(&id.0)))
     }
 
-    fn abort_for(&self, py: Python<'_>, function: usize, error: PyErr) -> Stop {
+    pub(crate) fn abort_for(&self, py: Python<'_>, function: usize, error: PyErr) -> Stop {
         let Self { identities, explain, report, .. } = self;
         let (entity, name) = (&identities[function].entity, &identities[function].name);
         exit_if_out_of_memory(py, &error, format_args!("{entity}.{name}"));
@@ -302,15 +304,21 @@ impl epochwright_engine::Application for Functions {
         action::perform(self.actions[action].0.clone(), attempt, expired)
     }
 
+    fn interrupt(&self, is_due: &(dyn Fn() -> bool + Sync)) {
+        attach(|py| interrupt::raise(py, is_due));
+    }
+
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let index = usize::from(invocation.function.0);
         let function = self.functions[index].get();
         let factor = scope.stack_factor();
         with_own_limit(factor, || {
             attach(|py| {
+                let _interruptible = Interruptible::begin(py, true);
                 let mut frame = Frame {
                     py,
                     functions: self,
+                    function: invocation.function,
                     entity: &function.instance,
                     entity_type: &function.identity.entity,
                     key: invocation.key,
@@ -318,15 +326,17 @@ impl epochwright_engine::Application for Functions {
                     fields: Fields::default(),
                     has_effects: false,
                     stop: None,
+                    aborts: Vec::new(),
                     printed: Default::default(),
                 };
-                let returned = isolated(py, || {
+                let run = || {
                     let returned = frame.enter(|| function.run(py, invocation));
                     returned.map_err(|error| match &frame.stop {
                         Some(stop) if is_stop(py, &error) => stop.clone(),
                         _ => self.abort_for(py, index, error),
                     })
-                });
+                };
+                let returned = isolated(py, || with_unraised_aborts(py, run));
                 frame.printed.flush(frame.scope);
                 frame.stop.map_or(returned, Err).map_err(|mut stop| {
                     if let Stop::Abort(abort) = &mut stop {
@@ -347,7 +357,7 @@ fn read_stored<T>(read: impl FnOnce(Python<'_>) -> T) -> T {
     attach(|py| isolated(py, || read(py)))
 }
 
-fn is_stop(py: Python<'_>, error: &PyErr) -> bool {
+pub(crate) fn is_stop(py: Python<'_>, error: &PyErr) -> bool {
     error.is_instance_of::<Pending>(py) || error.is_instance_of::<Aborting>(py)
 }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use epochwright::client::{Call, Client, Error, Options};
+use epochwright::client::{Call, Client, Error, Options, Outcome, Reply};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -22,12 +22,18 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::events::EventReader;
 
 /// A request's ticket, whether it succeeded, and the JSON of its answer or of its failure.
 type Answer = (u64, bool, String);
+
+/// For the thread that takes the answers. No other thread of a connection runs Python.
+enum Message {
+    Answer(Answer),
+    NeedsForms(Py<PyAny>, oneshot::Sender<Vec<Vec<u8>>>),
+}
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Connection {
@@ -38,9 +44,9 @@ pub(crate) struct Connection {
     client: Client,
     /// `None` once closed. The queue ends when the requests in flight have dropped their clones
     /// too.
-    sender: Mutex<Option<mpsc::UnboundedSender<Answer>>>,
+    sender: Mutex<Option<mpsc::UnboundedSender<Message>>>,
     is_closed: watch::Sender<bool>,
-    answers: Mutex<mpsc::UnboundedReceiver<Answer>>,
+    answers: Mutex<mpsc::UnboundedReceiver<Message>>,
     wakeup: Arc<Wakeup>,
 }
 
@@ -101,22 +107,45 @@ impl Connection {
         })
     }
 
+    /// If the ID belongs to other arguments, it tries each that `other_forms` returns.
+    #[allow(clippy::too_many_arguments)]
     fn call(
         &self,
         ticket: u64,
         target: (String, String, String),
         arguments: &[u8],
+        other_forms: Option<Py<PyAny>>,
         id: Option<String>,
         is_read: bool,
         traceparent: Option<String>,
     ) -> PyResult<()> {
         let (entity, key, function) = target;
-        let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
-        let call = self.client.prepare(&entity, &key, &function, &arguments).map_err(misuse)?;
-        let call = if is_read { call.into_read() } else { call };
-        let call = traceparent.into_iter().fold(call, Call::with_traceparent);
-        let (client, call) = (self.client.clone(), id.into_iter().fold(call, Call::with_id));
-        self.ask(ticket, async move { client.send(call).await })
+        let prepare = move |client: &Client, arguments: &[u8]| -> PyResult<Call> {
+            let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
+            let call = client.prepare(&entity, &key, &function, &arguments).map_err(misuse)?;
+            let call = if is_read { call.into_read() } else { call };
+            let call = traceparent.iter().cloned().fold(call, Call::with_traceparent);
+            Ok(id.iter().cloned().fold(call, Call::with_id))
+        };
+        let (client, call) = (self.client.clone(), prepare(&self.client, arguments)?);
+        let sender = self.sender()?;
+        self.ask(ticket, async move {
+            let reply = client.send(call).await?;
+            let Some(other_forms) = other_forms.filter(|_| is_reused(&reply)) else {
+                return Ok(reply);
+            };
+            let (give, forms) = oneshot::channel();
+            let _ = sender.send(Message::NeedsForms(other_forms, give));
+            let forms = forms.await.unwrap_or_default();
+            // An ID that is taken runs nothing, so another form can only fetch the first reply.
+            for call in forms.iter().filter_map(|form| prepare(&client, form).ok()) {
+                let first = client.send(call).await?;
+                if first.outcome != Outcome::Rejected {
+                    return Ok(first);
+                }
+            }
+            Ok(reply)
+        })
     }
 
     fn request(&self, ticket: u64, id: String) -> PyResult<()> {
@@ -144,11 +173,23 @@ impl Connection {
     }
 
     /// The answers so far, or `None` once the connection is closed and every request is answered.
-    fn answers(&self) -> Option<Vec<Answer>> {
+    fn answers(&self, py: Python<'_>) -> Option<Vec<Answer>> {
         self.wakeup.clear();
-        let (waker, mut answers) = (Waker::from(self.wakeup.clone()), Vec::new());
+        let (waker, mut messages) = (Waker::from(self.wakeup.clone()), Vec::new());
         let context = &mut Context::from_waker(&waker);
-        let count = self.answers.lock().poll_recv_many(context, &mut answers, usize::MAX);
+        let count = self.answers.lock().poll_recv_many(context, &mut messages, usize::MAX);
+        let mut answers = Vec::with_capacity(messages.len());
+        for message in messages {
+            match message {
+                Message::Answer(answer) => answers.push(answer),
+                Message::NeedsForms(make, give) => {
+                    let _ =
+                        give.send(make.call0(py).and_then(|it| it.extract(py)).unwrap_or_default());
+                    // Only a poll that finds nothing leaves the waker behind.
+                    waker.wake_by_ref();
+                }
+            }
+        }
         (count != Poll::Ready(0)).then_some(answers)
     }
 
@@ -175,20 +216,29 @@ impl Drop for Connection {
 }
 
 impl Connection {
+    fn sender(&self) -> PyResult<mpsc::UnboundedSender<Message>> {
+        self.sender.lock().clone().ok_or_else(|| misuse("the client is closed"))
+    }
+
     fn ask<T: Serialize>(
         &self,
         ticket: u64,
         question: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> PyResult<()> {
-        let sender = self.sender.lock().clone().ok_or_else(|| misuse("the client is closed"))?;
+        let sender = self.sender()?;
         self.runtime.as_ref().expect("it is not being dropped").spawn(async move {
-            sender.send(match question.await {
+            sender.send(Message::Answer(match question.await {
                 Ok(answer) => (ticket, true, serde_json::to_string(&answer).expect("it was JSON")),
                 Err(error) => (ticket, false, failure(&error).to_string()),
-            })
+            }))
         });
         Ok(())
     }
+}
+
+fn is_reused(reply: &Reply) -> bool {
+    reply.outcome == Outcome::Rejected
+        && reply.error.as_ref().is_some_and(|it| it.code == "id_reused")
 }
 
 fn failure(error: &Error) -> Value {

@@ -424,6 +424,25 @@ impl Fields {
         Ok(all.any(|slot| !slot.field.get().is_immutable()))
     }
 
+    /// Makes the entity exist if a mutable field that it has never stored was assigned or changed.
+    /// That is all that an index shows of such a field. The default stands in until the field is
+    /// saved, since the value may not be complete yet.
+    pub(crate) fn save_existence(
+        &mut self,
+        py: Python<'_>,
+        scope: &mut dyn Scope,
+    ) -> Result<(), Stop> {
+        for slot in self.current.iter_mut().filter(|slot| slot.stored_as.is_none()) {
+            if slot.has_changed(py)? {
+                check_limit()?;
+                let field = slot.field.get();
+                scope.write(field.id, field.default.as_bytes(py));
+                (slot.stored_as, slot.set) = (Some(field.id), true);
+            }
+        }
+        Ok(())
+    }
+
     fn save_where(
         &mut self,
         py: Python<'_>,

@@ -3,17 +3,18 @@
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
 
-use epochwright_engine::{FunctionId, Invocation, Json, Scope, Stop};
+use epochwright_engine::{Application, FunctionId, Invocation, Json, Scope, Stop};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PyString, PyTuple};
 
-use crate::application::Functions;
+use crate::application::{Functions, is_stop};
 use crate::cache::OwnMemory;
 use crate::callers::Caller;
 use crate::field::Fields;
 use crate::interpreter::{NewContext, in_new_context, without_exception};
+use crate::interrupt::Interruptible;
 use crate::output::PartialLine;
 use crate::recursion::{OwnLimit, check_limit, with_full_limit};
 
@@ -23,6 +24,7 @@ create_exception!(epochwright, Aborting, PyBaseException, "Ends a run whose tran
 pub(crate) struct Frame<'a> {
     pub(crate) py: Python<'a>,
     pub(crate) functions: &'a Functions,
+    pub(crate) function: FunctionId,
     /// The object that the function has as `self`.
     pub(crate) entity: &'a Py<PyAny>,
     pub(crate) entity_type: &'a str,
@@ -33,6 +35,8 @@ pub(crate) struct Frame<'a> {
     pub(crate) has_effects: bool,
     /// The first stop, which decides the outcome.
     pub(crate) stop: Option<Stop>,
+    /// The `Abort`s that were made while it ran. One that was raised counts even if it was caught.
+    pub(crate) aborts: Vec<Py<PyAny>>,
     pub(crate) printed: PartialLine,
 }
 
@@ -81,6 +85,7 @@ pub(crate) fn call_apart<'py>(
         return function.call(args, kwargs);
     }
     let _own = OwnLimit::begin(1);
+    let _whole = Interruptible::begin(function.py(), false);
     isolated(function.py(), || {
         RUNNING.set(Running::Nothing);
         function.call(args, kwargs)
@@ -167,6 +172,9 @@ impl Frame<'_> {
         }
         self.fields.read_addends(py, self.scope)?;
         let has_unsaved = self.fields.save_immutable(py, self.scope)?;
+        if has_unsaved && self.functions.indexes().iter().any(|it| it.entity == self.entity_type) {
+            self.fields.save_existence(py, self.scope)?;
+        }
         check_limit()?;
         let revision = self.scope.revision();
         let caller =
@@ -192,6 +200,17 @@ pub(crate) fn is_running() -> bool {
 pub(crate) fn abort(code: &str, message: &str) -> bool {
     let _ = Frame::with(|_| Err::<(), _>(Stop::abort(code, message)));
     matches!(RUNNING.get(), Running::Frame(_))
+}
+
+/// Makes an exception the running function's outcome, and unwinds that as a callee's abort does. It
+/// returns if there is nothing to do, and the caller must then raise the exception again.
+#[pyfunction]
+pub(crate) fn abort_with(error: Bound<'_, PyAny>) -> PyResult<()> {
+    let (py, error) = (error.py(), PyErr::from_value(error));
+    if is_stop(py, &error) || !matches!(RUNNING.get(), Running::Frame(_)) {
+        return Ok(());
+    }
+    Frame::with(|frame| Err(frame.functions.abort_for(py, frame.function.0.into(), error)))
 }
 
 /// An audit hook that passes on the chosen events. It is native because every call between entities

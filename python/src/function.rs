@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use serde_json::value::RawValue;
 
+use crate::aborts::raise_caught_abort;
 use crate::frame::{Frame, isolated};
 use crate::proof::Proof;
 
@@ -178,6 +179,7 @@ impl Function {
             }
         };
         let result = self.method.bind(py).call1(arguments.cast::<PyTuple>()?)?;
+        raise_caught_abort(py)?;
         Frame::with(|frame| {
             frame.fields.save(py, frame.scope)?;
             if self.read_only && (frame.has_effects || frame.fields.has_written) {

@@ -19,6 +19,7 @@
 //! Left out: the interpreter's lock is no bottleneck to design around, because a worker has one
 //! engine thread.
 
+mod aborts;
 mod action;
 mod addition;
 mod application;
@@ -34,6 +35,7 @@ mod frame;
 mod function;
 mod index;
 mod interpreter;
+mod interrupt;
 mod job;
 mod kit;
 mod output;
@@ -105,6 +107,7 @@ fn warn(text: &str) {
 mod _native {
     #[pymodule_export]
     use super::{
+        aborts::note_abort,
         action::Action,
         addition::Additions,
         application::{Application, check_kept},
@@ -115,8 +118,8 @@ mod _native {
         events::EventReader,
         field::{Field, sealed_values},
         frame::{
-            Aborting, AuditHook, Pending, abort, call_apart, cancel_timer, delete, emit,
-            is_running, key, note_collection, now, random,
+            Aborting, AuditHook, Pending, abort, abort_with, call_apart, cancel_timer, delete,
+            emit, is_running, key, note_collection, now, random,
         },
         function::Function,
         index::{check_index, index_source, read_index},
@@ -126,7 +129,7 @@ mod _native {
         main, memory_file,
         output::{log, write_output},
         proof::Proof,
-        recursion::{call_with_full_limit, watch_recursion},
+        recursion::{add_frames, call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},
         warn,
     };

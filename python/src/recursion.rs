@@ -86,6 +86,15 @@ pub(crate) fn uncounted<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     returned
 }
 
+/// Moves the limit, so that a frame of the runtime's own does not count. The caller moves it back.
+#[pyfunction]
+pub(crate) fn add_frames(py: Python<'_>, count: c_int) {
+    // SAFETY: the reference ends with this function.
+    let state = unsafe { thread_state(py) };
+    let [frames, _] = *COUNTERS.get().expect("the module is imported");
+    state[frames].update(|left| left + count);
+}
+
 /// Fails if the running function has reached its limit. What it does after that must not count.
 pub(crate) fn check_limit() -> Result<(), Stop> {
     if LIMIT.get().is_reached { Err(Stop::out_of_stack()) } else { Ok(()) }

@@ -114,11 +114,12 @@ def behind_nginx(cluster: Cluster) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def eight_days_ago() -> Iterator[None]:
-    """Sets the wall clock back for the processes that start meanwhile. It needs `cc`."""
+def clock_moved(days: int) -> Iterator[None]:
+    """Moves the wall clock for the processes that start meanwhile. It needs `cc`."""
     with tempfile.TemporaryDirectory() as folder, pytest.MonkeyPatch.context() as patch:
-        source, library = Path(__file__).with_name("eight_days_ago.c"), f"{folder}/clock.so"
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        source, library = Path(__file__).with_name("clock_moved.c"), f"{folder}/clock.so"
+        options = ["-shared", "-fPIC", f"-DDAYS={days}"]
+        subprocess.run(["cc", *options, "-o", library, source], check=True)
         patch.setenv("LD_PRELOAD", library)
         yield
 

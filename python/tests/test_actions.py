@@ -329,6 +329,43 @@ def test_on_a_cluster_through_upgrades(tmp_path: Path, monkeypatch: pytest.Monke
         assert upgrade(WITHOUT_ACTIONS) == ""
 
 
+VERDICTS = """
+import asyncio, enum
+from datetime import timedelta
+from epochwright import Attempt, Entity, action, internal
+
+Verdict = enum.Enum("Verdict", "APPROVED DECLINED")
+
+@action(timeout=timedelta(hours=1))
+async def charge(attempt: Attempt) -> Verdict:
+    await asyncio.sleep(3000)
+    return Verdict.DECLINED
+
+class Order(Entity):
+    def pay(self) -> None:
+        self.start(charge(), then=self.settle)
+
+    @internal
+    def settle(self, verdict: Verdict) -> None:
+        pass
+"""
+
+
+def test_an_upgrade_may_not_misread_the_result_of_a_running_attempt(tmp_path: Path) -> None:
+    app, data = tmp_path / "app" / "orders.py", tmp_path / "data"
+    app.parent.mkdir()
+    app.write_text(VERDICTS)
+    with up(app, data, "--runners=1") as cluster, Client(cluster.gateways) as client:
+        client.entity("order", "1").pay()
+        wait_until(lambda: '"running"' in run("actions", "list", "--dir", data).stdout)
+        app.write_text(VERDICTS.replace("APPROVED DECLINED", "PENDING APPROVED DECLINED"))
+        done = run("upgrade", app, "--dir", data, "--check")
+        assert done.returncode != 0 and "may still report a result" in done.stderr
+        app.write_text(VERDICTS.replace("APPROVED DECLINED", "APPROVED DECLINED PENDING"))
+        done = run("upgrade", app, "--dir", data, "--check")
+        assert done.returncode == 0, done.stderr
+
+
 UNRULY = (
     WITH_ACTIONS
     + """
@@ -424,3 +461,20 @@ def test_a_stop_waits_for_the_attempts(tmp_path: Path) -> None:
         mark.unlink()
     with up(app, data, "--runners=0") as cluster, Client(cluster.gateways) as client:
         assert client.entity("unruly", "1").get() == ["/"]
+
+
+@pytest.mark.slow
+def test_a_purge_waits_for_the_reply_that_gave_a_runner_the_arguments(tmp_path: Path) -> None:
+    app, data = tmp_path / "app" / "orders.py", tmp_path / "data"
+    app.parent.mkdir()
+    app.write_text(VERDICTS.replace("3000", "0"))
+    with up(app, data, "--runners=1") as cluster, Client(cluster.gateways) as client:
+        idle = run("purge", "--dir", data)
+        assert idle.returncode == 0 and "Actions: waiting" not in idle.stderr
+        client.entity("order", "1").pay()
+        wait_until(lambda: "0 listed" in run("actions", "list", "--dir", data).stderr)
+        words = [COMMAND, "purge", "--dir", str(data)]
+        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as purge:
+            waits = any("Actions: waiting" in line for line in purge.stderr or [])
+            purge.kill()
+        assert waits

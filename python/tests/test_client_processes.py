@@ -131,9 +131,15 @@ class Hall(Entity):
 
 blocks = {1: Block([frozenset(Row(SEATS - {seat}) for seat in SEATS)])}
 with Client(sys.argv[1]) as client:
-    print(client.entity(Hall, "k").book(blocks)["args"])
+    print(client.entity(Hall, "k").book(blocks, SEATS)["args"])
     print(client.entity("hall", "k").book(mixed=[{*SEATS, 1, None}], plain={10, 9})["args"])
 assert type(blocks[1].rows[0]) is frozenset
+
+# An earlier client sent the default too.
+from epochwright._remote import Remote
+(earlier,) = Remote(Hall, "k", lambda call: call.other_forms()).book(blocks)
+assert b'"spare":["a","b","c","d","e","f","g","h"]' in earlier
+print(earlier)
 """
 
 
@@ -215,7 +221,31 @@ def test_a_full_room_still_paces_its_caller(gateway: str) -> None:
         assert time.monotonic() - began > 0.25
 
 
-@pytest.mark.xfail(strict=True, reason="H48: a full room lets them in one at a time")
+@pytest.mark.usefixtures("small_rooms")
+def test_stuck_calls_no_longer_count_once_a_later_one_is_answered(
+    gateway: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def scenario() -> None:
+        async with AsyncClient(gateway, timeout=60) as tasks:
+            stuck = [asyncio.create_task(tasks.entity("a", "held").f()) for _ in range(2)]
+            await asyncio.create_task(tasks.entity("a", "k").f())
+            for key in ("held", "held", "k"):
+                last = client.queue("a", key).f()
+            last.result()
+
+            monkeypatch.setattr("epochwright._rooms._WAIT_SECONDS", 20)
+            began = time.monotonic()
+            await tasks.entity("a", "k").f()
+            client.queue("a", "k").f().result()
+            waited, Echo.held = time.monotonic() - began, None
+            await asyncio.gather(*stuck)
+            assert waited < 20
+
+    with Client(gateway, timeout=60) as client:
+        asyncio.run(scenario())
+
+
+@pytest.mark.xfail(strict=True, reason="K54: a full room first waits for one call's answer")
 @pytest.mark.usefixtures("small_rooms")
 def test_a_burst_behind_stuck_calls_is_sent_at_once(gateway: str) -> None:
     async def scenario() -> None:
@@ -252,4 +282,18 @@ def test_one_async_client_serves_loop_after_loop_whatever_they_left_open(
     with pytest.raises(msgspec.ValidationError, match="committed"):
         asyncio.run(client.entity(Shop, "exit").fussy())
     assert asyncio.run(client.entity("a", "k").f())["key"] == "k"
+    asyncio.run(client.close())
+
+
+@pytest.mark.usefixtures("small_rooms")
+def test_a_loop_that_has_closed_keeps_no_place(
+    gateway: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("epochwright._rooms._WAIT_SECONDS", 3600)
+    client = AsyncClient(gateway, timeout=60)
+    for _ in range(2):
+        with pytest.raises(TimeoutError):
+            asyncio.run(asyncio.wait_for(client.entity("a", "held").f(), 0.05))
+    Echo.held = None
+    assert asyncio.run(asyncio.wait_for(client.entity("a", "k").f(), 20))["key"] == "k"
     asyncio.run(client.close())

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
-from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, eight_days_ago, run, up, wait_until
+from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, clock_moved, run, up, wait_until
 from epochwright import Client
 from test_jobs import ENDLESS, start_an_endless_job
 
@@ -26,7 +26,7 @@ def is_old() -> bool:
 @pytest.fixture
 def cluster(tmp_path: Path, is_old: bool) -> Iterator[Cluster]:
     if is_old:
-        with eight_days_ago(), up(LARKSPUR, tmp_path):
+        with clock_moved(days=-8), up(LARKSPUR, tmp_path):
             pass
     with up(LARKSPUR, tmp_path) as running:
         yield running

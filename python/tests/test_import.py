@@ -26,25 +26,30 @@ def test_a_row_runs_once_however_it_is_spelled_or_typed(tmp_path: Path) -> None:
     older.write_text(SOURCE.format(amount="int"))
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
 
-        def load(text: str, *more: str, name: str = "a.csv", version: Path = app) -> str:
+        def load(job: str, text: str, *more: str, name: str = "a.csv", version: Path = app) -> str:
             (tmp_path / name).write_bytes(text.encode())
-            options = ["--name", "a", "--entity", "book", "--function", "pay", *more]
+            options = ["--name", job, "--entity", "book", "--function", "pay", *more]
             done = run("import", version, tmp_path / name, "--dir", cluster.folder, *options)
             return done.stdout + done.stderr
 
-        load('key,amount,note\nsaved,12.50,"a\nb"\nsaved,1,007\n')
-        saved = load('note;amount;key\r\n"a\r\nb";12.5;saved\r\n7;1;saved\r\n;2;saved\r\n')
-        load("key,amount\nupgraded,5\n", version=older)
-        load("key,amount\nupgraded,5\n")
-        load("key,amount,note\nalike,1,01\nalike,1,1\n")
-        load("key,amount,note\nalike,1,001\nalike,1,01\nalike,1,1\n")
-        load("key;amount\ndoubtful;1.000\n")
-        load('key,amount,note\nstray,1,"5 inch\nstray,2,\nstray,3,"x"\n')
-        load('{"key": "own", "amount": "1", "ref": "r1"}', "--id", "ref", name="a.ndjson")
+        load("a", 'key,amount,note\nsaved,12.50,"a\nb"\nsaved,1,007\n')
+        saved = load("a", 'note;amount;key\r\n"a\r\nb";12.5;saved\r\n7;1;saved\r\n;2;saved\r\n')
+        load("b", "key,amount\nupgraded,5\n", version=older)
+        load("b", "key,amount\nupgraded,5\n")
+        load("c", "key,amount,note\nalike,1,01\nalike,1,1\n")
+        load("c", "key,amount,note\nalike,1,001\nalike,1,01\nalike,1,1\n")
+        load("d", "key;amount\ndoubtful;1.000\n")
+        load("e", 'key,amount,note\nstray,1,"5 inch\nstray,2,\nstray,3,"x"\n')
+        load("f", '{"key": "own", "amount": "1", "ref": "r1"}', "--id", "ref", name="a.ndjson")
+        # The gateway refuses the first row, which is then fixed.
+        rows = '{"key": "fixed", "amount": "1", "note": %s}\n{"key": "fixed", "amount": "1"}'
+        load("g", rows % "null", name="a.ndjson")
+        load("g", rows % '"x"', name="a.ndjson")
         expected = {
             "saved": ["12.50|a\nb|", "1|007|", "2||"],
             "upgraded": ["5||"],
-            "alike": ["1|01|", "1|1|"],
+            "alike": ["1|01|", "1|1|", "1|001|"],
+            "fixed": ["1||", "1|x|"],
             "doubtful": [],
             "stray": [],
             "own": ["1||r1"],

@@ -105,7 +105,7 @@ PASSED: dict[str, list[Any]] = {
     "size": [{"height": 2, "width": 1}],
     "opens": [time(9, tzinfo=UTC), time(9, tzinfo=ZoneInfo("Europe/Paris"))],
     "ends": [datetime(2027, 10, 31, 2, 30, fold=1, tzinfo=ZoneInfo("Europe/Paris"))],
-    "anything": [{1: 2}, {1: 2, "1": 3}],
+    "anything": [{"1": (2,)}, {1: 2}, {1: 2, "1": 3}],
     "time": [datetime(2030, 1, 1, tzinfo=timezone(timedelta(seconds=it))) for it in (60, 30)],
 }
 
@@ -134,6 +134,12 @@ class Relay(Entity):
 
     def give(self) -> Seat:
         return Box(1, 2)
+
+    def describe(self) -> dict[str, Any]:
+        return {"seat": Seat(1)}
+
+    def quote(self) -> int:
+        return len(Relay("other").describe())
 
     def sell_out(self) -> Stock:
         stock = Stock(1)
@@ -165,6 +171,13 @@ def test_a_result_that_would_lose_a_part_is_only_for_clients() -> None:
     assert relay.give().row == 1
     with pytest.raises(Aborted, match="unreadable_result"):
         relay.fetch()
+
+
+def test_a_result_that_would_become_plain_json_is_only_for_clients() -> None:
+    relay = Kit(Relay).entity(Relay, "a")
+    assert relay.describe() == {"seat": {"row": 1}}
+    with pytest.raises(Aborted, match="unreadable_result"):
+        relay.quote()
 
 
 @pytest.mark.parametrize("text", ['"\\ud800"', "1e999", "[" * 20_000 + "]" * 20_000], ids=len)

@@ -7,6 +7,7 @@ from epochwright import Abort, Aborted, Client, Entity, SortedMap
 from epochwright.testing import Kit
 from kits import predicting_kit
 
+REPORTED = "reported the call that this worker was running"
 RING = """
 from itertools import cycle, pairwise
 from epochwright import Entity
@@ -260,7 +261,7 @@ def test_the_kit_never_shows_a_function_the_fields_of_another_entity(predicts):
 
 
 @pytest.mark.slow
-def test_a_loop_that_never_ends_on_a_predicted_row_costs_one_recovery(tmp_path):
+def test_a_loop_that_never_ends_on_a_predicted_row_costs_no_recovery(tmp_path):
     (app := tmp_path / "ring.py").write_text(RING)
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
         for player in range(20):
@@ -268,4 +269,47 @@ def test_a_loop_that_never_ends_on_a_predicted_row_costs_one_recovery(tmp_path):
         for turn in range(200):
             client.entity("player", f"judge-{turn}").nudge(other=str(turn % 20))
         assert len({event.id for event in client.events("turns", follow=False)}) == 200
-        assert cluster.logs().count("reported the call that this worker was running") == 1
+        assert cluster.logs().count(REPORTED) == 0
+
+
+READERS = """
+from itertools import count
+from epochwright import Entity
+
+class Feed(Entity):
+    length: int = 0
+
+    def post(self, count: int) -> None:
+        self.length += count
+
+    def end(self) -> int:
+        return self.length
+
+class Reader(Entity):
+    seen: int = 0
+
+    def in_python(self) -> int:
+        end = Feed(self.key).end()
+        while self.seen != end:
+            self.seen += 1
+        return self.seen
+
+    def in_c(self) -> int:
+        end = Feed(self.key).end()
+        assert end in count(self.seen)
+        self.seen = end
+        return end
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("function", "recoveries"), [("in_python", 0), ("in_c", 1)])
+def test_a_loop_on_a_guessed_result_is_stopped_or_gets_no_more(tmp_path, function, recoveries):
+    (app := tmp_path / "readers.py").write_text(READERS)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
+        for turn in 1, 2:
+            for key in range(40):
+                count = 100 if key % 2 else 1
+                client.entity("feed", str(key)).post(count=count)
+                assert getattr(client.entity("reader", str(key)), function)() == turn * count
+                assert cluster.logs().count(REPORTED) <= recoveries

@@ -249,3 +249,9 @@ def test_slow_checks_that_are_retried_pass_in_the_end(monkeypatch: pytest.Monkey
         waiting = [it for it in waiting if not machine.passes(it)]
         machine.wall += 1
     assert not waiting
+
+
+@pytest.mark.xfail(strict=True, reason="K24: a check that draws on the reserve holds its thread")
+def test_an_endless_check_holds_other_calls_only_briefly(monkeypatch: pytest.MonkeyPatch) -> None:
+    began = (machine := Machine(monkeypatch, slowdown=1)).wall
+    assert not machine.passes(b"60") and machine.wall - began < 0.5

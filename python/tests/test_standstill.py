@@ -1,11 +1,12 @@
 """A cluster that is started again after over seven days, so that its time stands still."""
 
 import json
+import subprocess
 import time
 import urllib.request
 from pathlib import Path
 
-from cluster import TIMEOUT, Cluster, eight_days_ago, run, up, wait_until
+from cluster import COMMAND, TIMEOUT, Cluster, clock_moved, run, up, wait_until
 from epochwright import Client
 
 APP = """
@@ -68,7 +69,7 @@ def call_each(cluster: Cluster) -> dict[str, str]:
 def test_only_calls_that_need_the_time_wait_for_its_confirmation(tmp_path: Path) -> None:
     app, data = tmp_path / "app.py", tmp_path / "data"
     app.write_text(APP.replace("TODAY", str(time.time())))
-    with eight_days_ago(), up(app, data):
+    with clock_moved(days=-8), up(app, data):
         pass
     with up(app, data) as cluster, Client(cluster.gateways) as client:
 
@@ -84,3 +85,40 @@ def test_only_calls_that_need_the_time_wait_for_its_confirmation(tmp_path: Path)
         assert "moves again" in run("confirm-time", app, "--dir", data).stdout
         assert call_each(cluster) == dict.fromkeys(TIMELESS + TIMED, "committed")
         wait_until(lambda: counts([*TIMELESS, *TIMED, "another"]) == {1})
+
+
+PAYING = """
+from epochwright import Abort, Attempt, Entity, action, field, internal
+
+@action
+def charge(attempt: Attempt) -> None:
+    pass
+
+class Order(Entity):
+    card: str = field("", unique=True)
+
+    def pay(self) -> str:
+        return self.start(charge(), then=self.settle)
+
+    @internal
+    def settle(self) -> None:
+        raise Abort("closed")
+"""
+
+
+def test_a_runner_and_an_operator_need_no_right_clock(tmp_path: Path) -> None:
+    app, data = tmp_path / "app.py", tmp_path / "data"
+    app.write_text(PAYING)
+    with up(app, data, "--runners=0") as cluster, Client(cluster.gateways) as client:
+        action = client.entity("order", "1").pay()
+        with (
+            clock_moved(days=-8),
+            subprocess.Popen([COMMAND, "runner", app, "--dir", data]) as runner,
+        ):
+            try:
+                wait_until(lambda: '"stuck"' in run("actions", "list", "--dir", data).stdout)
+            finally:
+                runner.kill()
+            for words in ("actions", "give-up", action), ("indexes", "rebuild", "order.by_card"):
+                done = run(*words, "--dir", data)
+                assert done.returncode == 0, done.stderr

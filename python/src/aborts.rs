@@ -1,0 +1,61 @@
+//! Finds an `Abort` that a function has raised and caught. Raising one gives it a traceback.
+
+use parking_lot::Mutex;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::PyWeakrefReference;
+
+use crate::frame::Frame;
+
+/// Those that were made outside functions, such as a module's constants. Any function may raise them.
+static SHARED: Mutex<Vec<Py<PyWeakrefReference>>> = Mutex::new(Vec::new());
+
+#[pyfunction]
+pub(crate) fn note_abort(abort: Bound<'_, PyAny>) -> PyResult<()> {
+    if !Frame::if_running(|frame| frame.aborts.push(abort.clone().unbind())) {
+        let reference = PyWeakrefReference::new(&abort)?.unbind();
+        let mut shared = SHARED.lock();
+        if shared.len() == shared.capacity() {
+            shared.retain(|it| it.bind(abort.py()).upgrade().is_some());
+        }
+        shared.push(reference);
+    }
+    Ok(())
+}
+
+fn shared(py: Python<'_>) -> Vec<Bound<'_, PyAny>> {
+    SHARED.lock().iter().filter_map(|it| it.bind(py).upgrade()).collect()
+}
+
+fn traceback_of<'py>(abort: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    abort.getattr(intern!(abort.py(), "__traceback__")).ok().filter(|it| !it.is_none())
+}
+
+fn set_traceback(abort: &Bound<'_, PyAny>, traceback: Option<Bound<'_, PyAny>>) {
+    // It fails only for another kind of argument.
+    let _ = abort.call_method1("with_traceback", (traceback,));
+}
+
+/// Each with its abort.
+fn take_tracebacks(py: Python<'_>) -> Vec<[Bound<'_, PyAny>; 2]> {
+    let raised = shared(py).into_iter().filter_map(|abort| Some([traceback_of(&abort)?, abort]));
+    raised.inspect(|[_, abort]| set_traceback(abort, None)).collect()
+}
+
+/// Runs a function for which no shared abort has been raised yet.
+pub(crate) fn with_unraised_aborts<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
+    let earlier = take_tracebacks(py);
+    let returned = run();
+    take_tracebacks(py);
+    earlier.into_iter().for_each(|[traceback, abort]| set_traceback(&abort, Some(traceback)));
+    returned
+}
+
+/// Raises the first `Abort` that the running function has caught.
+pub(crate) fn raise_caught_abort(py: Python<'_>) -> PyResult<()> {
+    let mut made = Vec::new();
+    Frame::if_running(|frame| made = std::mem::take(&mut frame.aborts));
+    let own = made.into_iter().map(|abort| abort.into_bound(py));
+    let raised = own.chain(shared(py)).find(|abort| traceback_of(abort).is_some());
+    raised.map_or(Ok(()), |abort| Err(PyErr::from_value(abort)))
+}

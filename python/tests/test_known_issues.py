@@ -1,0 +1,127 @@
+"""Open bugs that need no timing to show. Each test is expected to fail, and only in `promise`."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import LARKSPUR, Cluster, clock_moved, run, up, wait_until
+from epochwright import Aborted, Client
+
+
+class BrokenPromise(Exception):
+    pass
+
+
+def promise(found: object, *allowed: object) -> None:
+    if found not in allowed:
+        raise BrokenPromise(f"{found!r} is none of {allowed!r}")
+
+
+def known_issue(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=reason)
+
+
+@pytest.fixture(scope="module")
+def wallets(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with up(LARKSPUR, tmp_path_factory.mktemp("wallets") / "data") as cluster:
+        yield cluster
+
+
+def import_deposits(cluster: Cluster, name: str, rows: str, *more: str) -> bool:
+    file = cluster.folder.with_name(f"{name}.csv")
+    file.write_text(rows)
+    options = ["--name", name, "--entity", "wallet", "--function", "deposit", *more]
+    return run("import", LARKSPUR, file, "--dir", cluster.folder, *options).returncode == 0
+
+
+def balance(cluster: Cluster, key: str) -> Any:
+    with Client(cluster.gateways) as client:
+        return client.entity("wallet", key).get()["balance"]
+
+
+@known_issue("W55: the IDs of commit fb3f8a36 cannot be listed")
+def test_an_edited_row_that_an_earlier_release_ran_does_not_run_again(wallets: Cluster) -> None:
+    # What an `import` of commit fb3f8a36 sends for the row `ada,5`.
+    for name in "kept", "edited":
+        request_id = f"import:{name}:46ddecad8395f0bec788beb973646f31:1"
+        with Client(wallets.gateways) as client:
+            client.entity("wallet", "ada", id=request_id).deposit(amount=5)
+    assert import_deposits(wallets, "kept", "key,amount\nada,5\n")
+    assert balance(wallets, "ada") == 10
+    import_deposits(wallets, "edited", "key,amount\nada,50\n")
+    promise(balance(wallets, "ada"), 10)
+
+
+@known_issue("W55: with `--id`, a row with another ID is a new row")
+def test_a_row_whose_id_a_spreadsheet_changed_does_not_run_again(wallets: Cluster) -> None:
+    for _ in range(2):
+        assert import_deposits(wallets, "ids", "ref,key,amount\n007,bo,5\n", "--id", "ref")
+    assert balance(wallets, "bo") == 5
+    import_deposits(wallets, "ids", "ref,key,amount\n7,bo,5\n", "--id", "ref")
+    promise(balance(wallets, "bo"), 5)
+
+
+@known_issue("K10: two stray quotes are valid CSV")
+def test_an_import_does_not_succeed_without_the_rows_between_stray_quotes(wallets: Cluster) -> None:
+    rows = 'key,amount,note\ncy,1,"vinyl\ncy,2,tape\ncy,4,vinyl 12"\n'
+    has_succeeded = import_deposits(wallets, "quotes", rows, "--ignore", "note")
+    promise((has_succeeded, balance(wallets, "cy")), (True, 7), (False, 0))
+
+
+ALARM = """
+from datetime import timedelta
+from epochwright import Entity
+
+class Alarm(Entity):
+    rung: list[str] = list()
+
+    def set(self, name: str, hours: int) -> None:
+        self.after(timedelta(hours=hours)).ring(name)
+
+    def ring(self, name: str) -> None:
+        self.rung.append(name)
+
+    def get(self) -> list[str]:
+        return self.rung
+"""
+
+
+@known_issue("K17: a clock that is under seven days ahead looks like a stop of that length")
+def test_a_start_with_a_clock_two_days_ahead_runs_no_timer_early(tmp_path: Path) -> None:
+    app, data = tmp_path / "app.py", tmp_path / "data"
+    app.write_text(ALARM)
+    with up(app, data) as cluster, Client(cluster.gateways) as client:
+        client.entity("alarm", "a").set(name="tomorrow", hours=24)
+    with clock_moved(days=2), up(app, data) as cluster, Client(cluster.gateways) as client:
+        alarm = client.entity("alarm", "a")
+        with suppress(AssertionError):  # Once the bug is fixed, this wait is in vain.
+            wait_until(alarm.get)
+        promise(alarm.get(), [])
+
+
+GLOBAL = """
+from epochwright import Abort, Entity
+
+SEEN = {}
+
+class Note(Entity):
+    def put(self) -> None:
+        SEEN["it"] = 1
+        raise Abort("refused")
+
+    def count(self) -> int:
+        return len(SEEN)
+"""
+
+
+@known_issue("K11: a transaction knows only of fields")
+def test_an_aborted_calls_change_to_a_global_is_not_seen(tmp_path: Path) -> None:
+    app = tmp_path / "app.py"
+    app.write_text(GLOBAL)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        with pytest.raises(Aborted):
+            client.entity("note", "a").put()
+        promise(client.entity("note", "a").count(), 0)

@@ -1,0 +1,322 @@
+# mypy: ignore-errors
+"""A value arrives as it was given, or is refused, on every way that it can travel."""
+
+import enum
+import random
+from collections import Counter
+from dataclasses import make_dataclass
+from datetime import UTC, datetime, timedelta, timezone
+from decimal import Decimal
+from typing import Any, TypedDict, get_args
+from uuid import UUID
+from zoneinfo import ZoneInfo
+
+import msgspec
+import pytest
+from pydantic import BaseModel, PydanticUserError, SecretStr, create_model, field_validator
+
+from epochwright import Aborted, Attempt, Entity, Rejected, SortedMap, Value, action
+from epochwright.testing import Kit
+
+Approved = create_model("Approved", reason=str)
+Declined = create_model("Declined", reason=str)
+Pickup = create_model("Pickup", desk=(int, 1))
+Courier = create_model("Courier", express=(bool, True))
+Payment = create_model("Payment", kind=(str, "charge"))
+Refund = create_model("Refund", __base__=Payment, kind=(str, "refund"))
+Size, Colour = enum.Enum("Size", "SMALL"), enum.Enum("Colour", "RED")
+ZONES = [UTC, ZoneInfo("Europe/Paris"), *(timezone(timedelta(seconds=it)) for it in (30, 60))]
+#: Types, each with values that it allows.
+LEAVES = [
+    (int, [0, -7, 2**53 + 1]),
+    (float, [1.5, float("inf")]),
+    (float | None, [None, 0.1, float("nan")]),
+    (str, ["", "é", SecretStr("word")]),
+    (Decimal, [Decimal("1.50")]),
+    (UUID, [UUID(int=1)]),
+    (Size, [Size.SMALL, Colour.RED]),
+    (datetime, [datetime(2030, 1, 1, tzinfo=it) for it in [None, *ZONES]]),
+    (Approved | Declined, [Approved(reason="a"), Declined(reason="b")]),
+    (Pickup | Courier, [Pickup(), Courier(), Courier(express=False)]),
+    (Payment, [Payment(), Refund()]),
+    (Any, [1, "a", [None], {1}, {1: 2}, Decimal(1), float("inf"), Size.SMALL, Payment()]),
+]
+
+
+def generate(draw, depth):
+    """A type and a value."""
+    if depth == 0:
+        hint, values = draw.choice(LEAVES)
+        return hint, draw.choice(values)
+    hint, value = generate(draw, depth - 1)
+    match draw.randrange(7):
+        case 0:
+            return list[hint], [value]
+        case 1:
+            return dict[str, hint], {"a": value}
+        case 2:
+            other_hint, other = generate(draw, 0)
+            return tuple[hint, other_hint], (value, other)
+        case 3:
+            return hint | None, value
+        case 4:
+            return (cls := msgspec.defstruct(f"Box{depth}", [("it", hint)])), cls(value)
+        case 5:
+            return (cls := make_dataclass(f"Data{depth}", [("it", hint)])), cls(value)
+    return (cls := create_model(f"Model{depth}", it=(hint, ...))), cls.model_construct(it=value)
+
+
+def shown(value):
+    """Its classes and its contents, by none of the runtime's code."""
+    if isinstance(value, datetime):
+        return datetime, value.isoformat()
+    if isinstance(value, dict):
+        return "dict", [*map(shown, value.items())]
+    if isinstance(value, list | tuple):
+        return type(value).__name__, [*map(shown, value)]
+    return type(value), shown(value.it) if hasattr(value, "it") else repr(value)
+
+
+def sender_of(hint, value, arrived):
+    @action(attempts=1)
+    async def take_outside(attempt: Attempt, it: hint) -> None:
+        arrived.append(it)
+
+    @action(attempts=1)
+    async def give_outside(attempt: Attempt) -> list[hint]:
+        return [value]
+
+    class Sender(Entity):
+        kept: tuple[hint, ...] = ()
+        others: SortedMap[str, None]
+
+        def take(self, it: hint) -> None:
+            arrived.append(it)
+
+        def take_all(self, them: list[hint]) -> None:
+            arrived.extend(them)
+
+        def give(self) -> list[hint]:
+            return [value]
+
+        def show(self) -> None:
+            arrived.extend(self.kept)
+
+        def send(self, way: str) -> None:
+            match way:
+                case "field":
+                    self.kept = (value,)
+                    self.after(timedelta()).show()
+                case "argument":
+                    Sender("b").take(value)
+                case "result":
+                    arrived.extend(Sender("b").give())
+                case "timer":
+                    self.after(timedelta()).take(value)
+                case "job":
+                    self.others["b"] = None
+                    self.for_each(self.others, Sender).take(value)
+                case "action":
+                    self.start(take_outside(value))
+                case "continuation":
+                    self.start(give_outside(), then=self.take_all)
+                case "event":
+                    self.emit("values", value)
+
+    kit = Kit(Sender, take_outside, give_outside, workers=1, compare_processes=False)
+    return kit, kit.entity(Sender, "a")
+
+
+WAYS = "client reply field argument result timer job action continuation event".split()
+
+
+def travel(hint, value):
+    """What arrived, by each way that did not refuse it."""
+    arrived, found = [], {}
+    kit, sender = sender_of(hint, value, arrived)
+    for way in WAYS:
+        arrived.clear()
+        try:
+            if way == "client":
+                sender.take(value)
+            elif way == "reply":
+                arrived += sender.give()
+            else:
+                sender.send(way)
+        except (Aborted, Rejected, ValueError):
+            continue
+        kit.run_actions()
+        kit.run_jobs()
+        kit.advance(timedelta(seconds=1))
+        arrived += [it.value for it in kit.events("values")]
+        if arrived:
+            found[way] = arrived[-1]
+    return found
+
+
+def has_any(hint):
+    parts = [*get_args(hint), *getattr(hint, "__annotations__", {}).values()]
+    return hint is Any or any(map(has_any, parts))
+
+
+def as_json(value):
+    """What a reader of plain JSON must get."""
+    if isinstance(value, BaseModel) or hasattr(value, "it"):
+        return as_json({"it": value.it} if hasattr(value, "it") else vars(value))
+    if isinstance(value, dict):
+        return {str(key): as_json(it) for key, it in value.items()}
+    if isinstance(value, list | tuple | set):
+        return [*map(as_json, value)]
+    if isinstance(value, datetime):
+        return value.isoformat().replace("+00:00", "Z")
+    if isinstance(value, enum.Enum):
+        return value.value
+    return str(value) if isinstance(value, Decimal | UUID) else value
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_generated_value_arrives_as_it_is_or_is_refused(seed):
+    draw, counts = random.Random(seed), dict.fromkeys(WAYS, 0)
+    for _ in range(60):
+        try:
+            hint, value = generate(draw, draw.randrange(4))
+            found = travel(hint, value)
+        except (TypeError, PydanticUserError) as error:
+            # A struct cannot hold a union of models, nor a model a struct.
+            assert "only Pydantic can check" in str(error) or "Unable to generate" in str(error)
+            continue
+        for way, got in found.items():
+            counts[way] += 1
+            takes_json = way in ("client", "continuation") and has_any(hint)
+            if way in ("event", "reply") or takes_json:
+                assert as_json(got) == as_json(value), (way, hint)
+            else:
+                assert shown(got) == shown(value), (way, hint)
+    assert min(counts.values()) >= 15
+
+
+@pytest.mark.parametrize("value", [Pickup(), Courier(express=True)])
+def test_models_that_differ_by_a_default_arrive_on_every_way(value):
+    found = travel(Pickup | Courier, value)
+    assert found == dict.fromkeys(WAYS, value) | {"event": value.model_dump()}
+
+
+def test_an_argument_is_refused_if_only_its_unset_members_tell_its_class():
+    found = travel(Pickup | Courier, Courier())
+    assert found.pop("event") == {"express": True}
+    assert found == dict.fromkeys(["reply", "field", "result", "continuation"], Courier())
+
+
+@pytest.mark.parametrize(
+    ("hint", "value"), [(Approved | Declined, Declined(reason="debt")), (Payment, Refund())]
+)
+def test_no_model_arrives_as_another(hint, value):
+    found = travel(hint, value)
+    assert found.pop("reply", value).model_dump() == value.model_dump()
+    assert found == {"event": value.model_dump()}
+
+
+def test_a_client_gets_no_other_model_of_a_union():
+    assert "reply" not in travel(Approved | Declined, Declined(reason="debt"))
+
+
+class Seat(Value, rename="camel"):
+    row_number: int
+
+
+class Fan(BaseModel):
+    name: str
+    lower = field_validator("name")(lambda it: it.lower())
+
+
+@pytest.mark.parametrize(
+    ("hint", "value", "expected"),
+    [
+        (tuple[float, ...], [1], (1.0,)),
+        (list[UUID], {str(UUID(int=1))}, [UUID(int=1)]),
+        (Seat, {"rowNumber": 1}, Seat(1)),
+        (dict[str, int], Seat(1), {"rowNumber": 1}),
+        (dict, Payment(kind="charge"), {"kind": "charge"}),
+        (Fan, {"name": "ADA"}, Fan(name="ada")),
+        (int, Size.SMALL, 1),
+        (Seat, {"rowNumber": 1, "guests": 2}, None),
+        (set[int], [1, 1], {1}),
+        (bytes, "abcd", None),
+        (Fan, {"name": b"ada"}, None),
+        (make_dataclass("Label", [("name", str)]), {"name": b"ada"}, None),
+        (dict[str, Any], {"a": (1,), "b": Counter("x")}, {"a": [1], "b": {"x": 1}}),
+    ],
+)
+def test_plain_data_takes_the_declared_class_unless_it_loses_a_part(hint, value, expected):
+    found = travel(hint, value)
+    for way in {*WAYS} - {"field", "event", "reply" if "guests" in repr(value) else ""}:
+        assert shown(found.get(way)) == shown(expected), way
+
+
+def test_only_a_clients_set_becomes_a_list_where_the_type_says_any():
+    found = travel(dict[str, Any], {"a": {8, 1}})
+    assert found["client"] == {"a": [1, 8]} and "argument" not in found
+
+
+def test_only_clients_and_continuations_get_plain_json_for_a_decimal():
+    found = travel(dict[str, Any], {"a": Decimal(1)})
+    assert found == dict.fromkeys(["reply", "continuation", "event"], {"a": "1"})
+
+
+def test_an_argument_for_a_dict_neither_loses_nor_gains_a_models_unset_members():
+    assert travel(dict, Payment()).keys() == {"reply", "result", "continuation", "event"}
+
+
+@pytest.mark.parametrize(
+    ("hint", "value", "read"),
+    [
+        (Seat, {"rowNumber": 1, "guests": 2}, Seat(1)),
+        (TypedDict("Row", {"number": int}), {"number": 1, "guests": 2}, {"number": 1}),
+        (dict[str, int], {1: 2}, {"1": 2}),
+    ],
+)
+def test_a_result_whose_json_is_right_reaches_only_clients(hint, value, read):
+    assert travel(hint, value) == {"reply": read, "event": as_json(value)}
+
+
+def test_a_call_by_name_has_all_of_a_models_members():
+    kit, _ = sender_of(Payment, None, arrived := [])
+    kit.entity("sender", "a").take(it=Refund())
+    assert arrived[-1].kind == "refund"
+
+
+def test_a_continuation_with_a_wider_type_gets_no_other_class():
+    @action(attempts=1)
+    async def check(attempt: Attempt) -> Declined:
+        return Declined(reason="debt")
+
+    class Loan(Entity):
+        def request(self, then: str) -> None:
+            self.start(check(), then=getattr(self, then))
+
+        def confuse(self, decision: Approved | Declined) -> None: ...
+
+        def decide(self, decision: Pickup | Declined | str) -> None:
+            self.emit("decisions", type(decision).__name__)
+
+        def reorder(self) -> None:
+            self.start(check_again(), then=self.confuse)
+
+    @action(attempts=1)
+    async def check_again(attempt: Attempt) -> Declined | Approved: ...
+
+    kit = Kit(Loan, check, check_again, compare_processes=False)
+    with pytest.raises(Aborted, match="bad_continuation.*`Declined` for a `Approved`"):
+        kit.entity(Loan, "a").request("confuse")
+    with pytest.raises(Aborted, match="bad_continuation"):
+        kit.entity(Loan, "a").reorder()
+    kit.entity(Loan, "a").request("decide")
+    kit.run_actions()
+    kit.advance(timedelta(seconds=1))
+    assert [it.value for it in kit.events("decisions")] == ["Declined"]
+
+
+@pytest.mark.xfail(strict=True, reason="K14: JSON has only the offset")
+def test_a_datetime_keeps_its_zone():
+    found = travel(datetime, datetime(2030, 1, 1, tzinfo=ZONES[1]))
+    assert "argument" not in found or found["argument"].tzinfo is ZONES[1]

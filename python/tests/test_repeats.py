@@ -1,0 +1,92 @@
+# mypy: ignore-errors
+"""A line that makes a call with an ID gets the first reply whenever it runs again."""
+
+import pytest
+from pydantic import BaseModel
+
+from cluster import run, up
+from epochwright import Client, Rejected
+from epochwright._set_order import sorted_json
+
+APP = """
+from pydantic import BaseModel
+from epochwright import Entity, Value
+
+class Patch(BaseModel):
+    name: str | None = None
+
+class Fee(Value):
+    cents: int
+    kind: str = "flat"
+
+class Wallet(Entity):
+    balance: int = 0
+
+    def deposit(self, amount: int, tags: list[str] = []) -> int:
+        self.balance += amount
+        return self.balance
+
+    def charge(self, fees: list[Fee]) -> int:
+        self.balance -= sum(fee.cents for fee in fees)
+        return self.balance
+
+    def keep(self, note: dict) -> dict:
+        return note
+
+    def update(self, patch: Patch) -> None: ...
+
+Wallet._fee, Wallet._patch = Fee, Patch
+"""
+
+
+class Note(BaseModel, extra="allow"):
+    text: str = ""
+
+
+class Alert(Note):
+    text: str = "beware"
+
+
+def test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client(tmp_path):
+    def write(source):
+        app.write_text(source)
+        exec(source, namespace := {"__name__": __name__})
+        return namespace["Wallet"]
+
+    app = tmp_path / "app.py"
+    wallet = write(APP)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=120) as client:
+
+        def deposit(id, *amounts):
+            return client.entity(wallet, "a", id=id).deposit(*amounts)
+
+        def charge(*members):
+            return client.entity(wallet, "b", id="fee").charge([wallet._fee(*members)])
+
+        assert deposit("new", 5) == deposit("new", 5, []) == 5
+        client.entity(wallet, "a", id="patch").update(wallet._patch())
+        with pytest.raises(Rejected, match="id_reused"):
+            client.entity(wallet, "a", id="patch").update(wallet._patch(name=None))
+        # Earlier clients sent a function's defaults, and left out a model's.
+        assert client.entity("wallet", "a", id="old").deposit(amount=5, tags=[]) == 10
+        assert client.entity("wallet", "a", id="note").keep(note={}) == {}
+        assert client.entity("wallet", "a", id="note").keep(note=Note()) == {}
+        with pytest.raises(Rejected, match="id_reused"):
+            client.entity("wallet", "a", id="note").keep(note=Alert())
+        assert deposit("old", 5) == 10
+        assert charge(1) == -1
+
+        later = APP.replace("= [])", '= [], note: str = "")')
+        wallet = write(later.replace('"flat"', '"flat"\n    note: str = ""'))
+        assert run("upgrade", app, "--dir", cluster.folder).returncode == 0
+        assert [deposit(id, 5) for id in ("new", "old", "next")] == [5, 10, 15]
+        assert charge(1) == -1
+        with pytest.raises(Rejected, match="id_reused"):
+            charge(1, "flat", "late")
+        for other in [(6,), (5, ["gift"])]:
+            with pytest.raises(Rejected, match="id_reused"):
+                deposit("old", *other)
+
+
+def test_a_set_in_a_models_extra_member_is_sorted():
+    assert sorted_json(Note(tags={8, 1})) == b'{"text":"","tags":[1,8]}'
