@@ -155,6 +155,7 @@ export class Batcher {
     const chunks = this.#gateways.send({
       path: "/v1/batch",
       body: calls.map((call) => call.text).join("\n"),
+      bodyBytes: calls.reduce((sum, call) => sum + call.bytes, 0),
       lateAfter: TUNING.lateReply,
       failAfter: isRetry ? TUNING.laterSilence : TUNING.firstSilence,
     });

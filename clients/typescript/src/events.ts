@@ -39,15 +39,15 @@ export async function* readEvents<Value>(
     const query = new URLSearchParams({
       follow: `${follow}`,
       heartbeat: "true",
+      // Node's `fetch` takes a broken response for a whole one if it has `Connection: close`.
+      ...(follow ? {} : { end: "true" }),
       after: after ?? "",
     });
     const path = `/v1/events/${encodeURIComponent(topic)}?${query}`;
     const limits = { lateAfter: TUNING.lateEvent, failAfter: TUNING.laterSilence };
     const chunks = gateways.send({ path, ...limits, signal });
     try {
-      let isComplete = false;
       for await (const { status, lines } of chunks) {
-        isComplete = status === 200;
         for (const line of lines) {
           if (status !== 200) {
             const reply = parseReply(line);
@@ -55,13 +55,13 @@ export async function* readEvents<Value>(
             if (reply.outcome === "retry") gateways.lastError = reply.error.code;
             continue;
           }
-          const event = parse(line) as Event<Value>;
+          const event = parse(line) as Event<Value> | null;
+          if (event === null) return;
           yield event;
           if (signal?.aborted) return;
           [after, failures, progressAt] = [event.cursor, 0, performance.now()];
         }
       }
-      if (isComplete && !follow) return;
     } catch (error) {
       if (error instanceof Rejected) throw error;
     }

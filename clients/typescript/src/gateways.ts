@@ -4,6 +4,7 @@
 // client then checks the health of all gateways, and moves on only if another one answers first.
 
 import { TUNING } from "./tuning.js";
+import { Uplink } from "./uplink.js";
 
 interface Gateway {
   readonly url: string;
@@ -17,6 +18,7 @@ export interface HttpRequest {
   path: string;
   /** With a body the request is a POST. */
   body?: string;
+  bodyBytes?: number;
   /** After this long without any data, the gateway's health is checked. */
   lateAfter: number;
   /** After this long without any data, the request fails in any case. */
@@ -36,6 +38,7 @@ export class Gateways {
   readonly #all: Gateway[];
   readonly #headers: Record<string, string>;
   readonly #fetch: typeof fetch;
+  readonly #uplink = new Uplink();
   #turn: number;
 
   constructor(urls: readonly string[], token: string | undefined, customFetch?: typeof fetch) {
@@ -53,15 +56,18 @@ export class Gateways {
     const cancel = () => controller.abort(request.signal?.reason);
     request.signal?.throwIfAborted();
     request.signal?.addEventListener("abort", cancel);
-    const arriving = <T>(part: Promise<T>) => this.#await(part, gateway, request, controller);
+    const arriving = <T>(part: Promise<T>, allowance = () => 0) =>
+      this.#await(part, gateway, request, controller, allowance);
+    const post = () =>
+      this.#fetch(gateway.url + request.path, {
+        ...(request.body === undefined ? {} : { method: "POST", body: request.body }),
+        headers: this.#headers,
+        cache: "no-store",
+        signal: controller.signal,
+      });
     try {
-      const response = await arriving(
-        this.#fetch(gateway.url + request.path, {
-          ...(request.body === undefined ? {} : { method: "POST", body: request.body }),
-          headers: this.#headers,
-          cache: "no-store",
-          signal: controller.signal,
-        }),
+      const response = await this.#uplink.carry(request.bodyBytes ?? 0, (allowance) =>
+        arriving(post(), allowance),
       );
       const { status } = response;
       yield { status, lines: [] };
@@ -104,14 +110,16 @@ export class Gateways {
     gateway: Gateway,
     { lateAfter, failAfter }: HttpRequest,
     controller: AbortController,
+    allowance: () => number,
   ): Promise<T> {
     const start = performance.now();
     let waiting = true;
     const timer = setInterval(async () => {
       const now = performance.now();
+      const grace = Math.min(allowance(), TUNING.uploadGrace);
+      const isSuspect = now - start >= grace && now - gateway.heardAt >= lateAfter / 2 + grace;
       const isSilent =
-        now - start >= failAfter ||
-        (now - gateway.heardAt >= lateAfter / 2 && (await this.#isSilent(gateway)));
+        now - start >= failAfter + allowance() || (isSuspect && (await this.#isSilent(gateway)));
       if (isSilent && waiting) controller.abort(new Error("the gateway does not respond"));
     }, lateAfter);
     try {

@@ -68,8 +68,6 @@ function adapt(name: string, value: JSONSchema | string | null, bigint: boolean)
   if (Array.isArray(value?.prefixItems)) return { ...value, items: value.prefixItems };
   const types = [value?.type].flat();
   if (!bigint || !types.includes("integer") || value?.enum) return value;
-  return {
-    ...value,
-    tsType: types.includes("null") ? "number | bigint | null" : "number | bigint",
-  };
+  const names = types.map((type) => (type === "integer" ? "number | bigint" : type));
+  return { ...value, tsType: `(${names.join(" | ")})` };
 }

@@ -39,10 +39,25 @@ export function stringify(value: unknown): string {
   if (Array.isArray(plain)) return `[${Array.from(plain, stringify).join(",")}]`;
   const kind = Object.prototype.toString.call(plain);
   if (kind !== "[object Object]") throw new TypeError(`${kind} cannot be sent as JSON`);
+  const hidden = hiddenMember(plain);
+  if (hidden) throw new TypeError(`JSON would leave out "${hidden}"; give its object a toJSON`);
   const members = Object.entries(plain)
     .filter(([, member]) => member !== undefined)
     .map(([name, member]) => `${JSON.stringify(name)}:${stringify(member)}`);
   return `{${members.join(",")}}`;
+}
+
+/** A getter or an inherited value that `Object.entries` would miss. */
+function hiddenMember(value: object): string | undefined {
+  for (let owner = value; owner; owner = Object.getPrototypeOf(owner)) {
+    if (owner === Object.prototype) break;
+    for (const name of Object.getOwnPropertyNames(owner)) {
+      if (name === "__proto__" || Object.prototype.propertyIsEnumerable.call(value, name)) continue;
+      const member = Object.getOwnPropertyDescriptor(owner, name);
+      if (member?.get || (member?.enumerable && typeof member.value !== "function")) return name;
+    }
+  }
+  return undefined;
 }
 
 function hasToJson(value: unknown): value is { toJSON(): unknown } {

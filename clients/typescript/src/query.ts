@@ -9,10 +9,12 @@ export interface Page {
   next: string | null;
 }
 
+type Bound = "start" | "stop" | "starts_with";
+
 /** A part of an index. An entry's parts are its fields' values, and then its entity's key. */
 export class Query {
   readonly #read: (query: object) => Promise<Page>;
-  readonly #parts: { prefix?: unknown[] };
+  readonly #parts: { prefix?: unknown[] } & { [part in Bound]?: unknown };
 
   constructor(read: (query: object) => Promise<Page>, parts: object = {}) {
     this.#read = read;
@@ -21,17 +23,18 @@ export class Query {
 
   /** Keeps the entries whose first fields have these values. */
   prefix(...values: (IndexValue | Date)[]): Query {
+    if (values.some((it) => it === undefined)) throw new TypeError("a prefix cannot be undefined");
     return this.#with({ prefix: [...(this.#parts.prefix ?? []), ...values] });
   }
 
   /** Keeps those whose part after the prefix is at least `start` and below `stop`. */
   range(start?: IndexValue | Date, stop?: IndexValue | Date): Query {
-    return this.#with({ start, stop });
+    return this.#bounded("start", start).#bounded("stop", stop);
   }
 
   /** Keeps those whose part after the prefix begins with this text. */
   startsWith(text: string): Query {
-    return this.#with({ starts_with: text });
+    return this.#bounded("starts_with", text);
   }
 
   /** Goes on from the `next` of an earlier page. With `null` it begins at the start. */
@@ -53,6 +56,15 @@ export class Query {
   /** Its highest entries, the highest first. */
   descending(limit: number): Promise<Page> {
     return this.#read({ ...this.#parts, limit, descending: true });
+  }
+
+  /** Only the index knows which of two bounds is the tighter, so a second one is refused. */
+  #bounded(part: Bound, bound: IndexValue | Date | undefined): Query {
+    if (bound === undefined || bound === null) return this;
+    if ((this.#parts[part] ?? bound) !== bound) {
+      throw new TypeError(`this query has a ${part} already; give only one`);
+    }
+    return this.#with({ [part]: bound });
   }
 
   #with(parts: object): Query {

@@ -20,6 +20,12 @@ export const TUNING = {
   firstSilence: 2000,
   /** Later attempts outlast the 5 s in which a live gateway answers every call. */
   laterSilence: 7000,
+  /** The bytes a millisecond that a link is taken to carry until it has shown more. */
+  slowestLink: 125,
+  /** Uploads of this many bytes get no extra time: the slowest link carries them within the timeouts. */
+  promptBytes: 250_000,
+  /** A link that is full of uploads delays health checks, so a large upload outlasts bad ones for this long. */
+  uploadGrace: 3000,
   /** How long a gateway that failed is avoided, while there are others. */
   avoidFailed: 5000,
   /** The pause before a retry doubles from the first of these to the second. */

@@ -1,6 +1,7 @@
 // The client against a scripted `fetch`.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "epochwright";
@@ -165,4 +166,61 @@ test("a query of an index is a read with all of its parts", async () => {
     [...target, { prefix: ["lear"], start, after: "02", limit: 5, descending: true }],
     [...target, { prefix: ["lear", null], single: true }],
   ]);
+
+  await lear.range(3).range(undefined, 6).ascending(5);
+  assert.deepEqual(sent[2], [...target, { prefix: ["lear"], start: 3, stop: 6, limit: 5 }]);
+  assert.throws(() => lear.range(3).range(1), TypeError);
+  assert.throws(() => lear.startsWith("ab").startsWith("a"), TypeError);
+});
+
+test("a slow upload is not taken for silence", async () => {
+  let attempts = 0;
+  const answer: typeof fetch = async (_url, init) => {
+    if (!init?.body) return new Response("ok");
+    attempts += 1;
+    await sleep(3000, null, { signal: init.signal ?? undefined });
+    const { id } = JSON.parse(String(init.body));
+    return new Response(JSON.stringify({ id, outcome: "committed", result: 7, position: [1, 1] }));
+  };
+  const client = new Client({ gateways, fetch: answer });
+  assert.equal(await client.call("a", "k", "f", { text: "x".repeat(1_000_000) }), 7);
+  assert.equal(attempts, 1);
+});
+
+test("a stream that ends without its last line is read on", async () => {
+  const bodies = ['{"cursor":"a"}\n', "", '{"cursor":"b"}\nnull\n'];
+  const client = new Client({ gateways, fetch: async () => new Response(bodies.shift()) });
+  const cursors = [];
+  for await (const { cursor } of client.events("t", { follow: false })) cursors.push(cursor);
+  assert.deepEqual(cursors, ["a", "b"]);
+});
+
+test("members that JSON would leave out are refused", async (t) => {
+  class Refund {
+    get cents() {
+      return 5;
+    }
+  }
+  for (const value of [new Refund(), Object.create({ cents: 5 })]) {
+    await assert.rejects(textOf(t, { value }), TypeError);
+  }
+});
+
+test("a prefix does not take undefined for null", () => {
+  const all = new Client({ gateways }).index("order", "by_show");
+  assert.throws(() => all.prefix(undefined as unknown as string), TypeError);
+});
+
+test("large integers keep their place in a list and in a union", () => {
+  const properties = {
+    list: { type: "array", items: { type: "integer" } },
+    either: { type: ["integer", "string"] },
+  };
+  const body = { content: { "application/json": { schema: { type: "object", properties } } } };
+  const post = { requestBody: body, responses: { 200: body } };
+  const paths = { "/v1/call/a/{key}/f": { post } };
+  const input = JSON.stringify({ info: {}, paths, components: { schemas: {} } });
+  const types = String(execFileSync("node", ["dist/cli.js", "--bigint", "-"], { input }));
+  assert.match(types, /\(number \| bigint\)\[\]/);
+  assert.match(types, /number \| bigint \| string/);
 });

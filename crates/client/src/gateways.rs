@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::error::Error as _;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -12,12 +13,14 @@ use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::TUNING;
+use crate::uplink::Uplink;
 use crate::{Error, Liveness, Problem};
 
 pub(crate) struct Gateways {
     http: reqwest::Client,
     all: Vec<Gateway>,
     liveness: Liveness,
+    uplink: Uplink,
     turn: AtomicUsize,
     last_error: Mutex<String>,
     process: u32,
@@ -46,7 +49,8 @@ impl Gateways {
             value.set_sensitive(true);
             headers.insert(AUTHORIZATION, value);
         }
-        let mut http = reqwest::Client::builder().default_headers(headers).no_proxy();
+        // In HTTP/2, a few unread streams of events would take the whole window from the replies.
+        let mut http = reqwest::Client::builder().default_headers(headers).no_proxy().http1_only();
         if let Some(file) = ca {
             http = http.tls_certs_only(certificates(file)?);
         } else if all.iter().all(|gateway| gateway.url.scheme() == "http") {
@@ -58,6 +62,7 @@ impl Gateways {
             http: http.map_err(|error| Error::Usage(root_cause(&error)))?,
             turn: AtomicUsize::new(rand::random_range(0..all.len())),
             liveness: Liveness::new(all.len()),
+            uplink: Uplink::default(),
             all,
             last_error: Mutex::new("no reply yet".into()),
             process: std::process::id(),
@@ -192,7 +197,20 @@ impl Attempt<'_> {
             // Otherwise the retries of a mild overload would look like a flood.
             request = request.header("epochwright-retry", "1");
         }
-        self.await_part(request.body(body).send()).await
+        let (upload, liveness) = (self.gateways.uplink.begin(body.len()), &self.gateways.liveness);
+        let mut sending = pin!(request.body(body).send());
+        let response = async {
+            loop {
+                if let Some(response) = liveness.unless_silent(self.index, &mut sending).await {
+                    return Some(response);
+                }
+                match timeout(upload.allowance().min(TUNING.upload_grace), &mut sending).await {
+                    Err(_) if !liveness.is_silent(self.index) => {}
+                    response => return response.ok(),
+                }
+            }
+        };
+        self.until(upload.overdue(self.silence), response).await.inspect(|_| upload.answered())
     }
 
     /// Sends a request without a body, and reads the whole response.
@@ -210,8 +228,21 @@ impl Attempt<'_> {
         &self,
         part: impl Future<Output = reqwest::Result<T>>,
     ) -> Result<T, AttemptError> {
-        let part = timeout(self.silence, self.gateways.liveness.unless_silent(self.index, part));
-        let part = part.await.map_err(|_| format!("no response for {:?}", self.silence))?;
+        let part = self.gateways.liveness.unless_silent(self.index, part);
+        self.until(sleep(self.silence), part).await
+    }
+
+    /// `part` gives nothing if the probes blame the gateway.
+    async fn until<T>(
+        &self,
+        overdue: impl Future<Output = ()>,
+        part: impl Future<Output = Option<reqwest::Result<T>>>,
+    ) -> Result<T, AttemptError> {
+        let part = tokio::select! {
+            biased;
+            part = part => part,
+            () = overdue => return Err(format!("no response for {:?}", self.silence).into()),
+        };
         part.ok_or_else(|| "no response, while other gateways answer".to_owned())?.map_err(
             |error| AttemptError {
                 cause: root_cause(&error),

@@ -24,6 +24,7 @@ mod gateways;
 mod liveness;
 mod reply;
 mod tuning;
+mod uplink;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -177,7 +178,8 @@ impl Client {
     pub async fn request(&self, id: &str) -> Result<Option<Reply>, Error> {
         // A proxy may decode and tidy a path, but it leaves a query alone.
         let path = format!("/v1/requests?id={}", utf8_percent_encode(id, NON_ALPHANUMERIC));
-        let reply: Reply = self.get(&path).await?;
+        let answers = [StatusCode::OK, StatusCode::CONFLICT, StatusCode::NOT_FOUND];
+        let reply: Reply = self.ask(reqwest::Method::GET, &path, &answers).await?;
         match (reply.outcome, &reply.id) {
             // It is the path that was not found, which says nothing of the request.
             (Outcome::Rejected, None) => Err(reply.rejection()),
@@ -218,17 +220,18 @@ impl Client {
     pub async fn cancel(&self, id: &str) -> Result<(), Error> {
         let id = utf8_percent_encode(id, NON_ALPHANUMERIC);
         let path = format!("/v1/suspects/{id}/cancel");
-        self.ask::<Value>(reqwest::Method::POST, &path).await.map(drop)
+        self.ask::<Value>(reqwest::Method::POST, &path, &[StatusCode::OK]).await.map(drop)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        self.ask(reqwest::Method::GET, path).await
+        self.ask(reqwest::Method::GET, path, &[StatusCode::OK]).await
     }
 
     async fn ask<T: DeserializeOwned>(
         &self,
         method: reqwest::Method,
         path: &str,
+        answers: &[StatusCode],
     ) -> Result<T, Error> {
         self.gateways.check_process()?;
         let asking = async {
@@ -242,7 +245,6 @@ impl Client {
                         continue;
                     }
                 };
-                let answers = [StatusCode::OK, StatusCode::CONFLICT, StatusCode::NOT_FOUND];
                 match (serde_json::from_slice(&body), serde_json::from_slice::<Reply>(&body)) {
                     (Ok(answer), _) if answers.contains(&status) => return Ok(answer),
                     (_, Ok(reply)) if reply.outcome == Outcome::Rejected => {

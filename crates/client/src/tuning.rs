@@ -24,6 +24,13 @@ pub(crate) struct Tuning {
     pub(crate) first_response_timeout: Duration,
     /// The same for retries. It outlasts the 5 s within which a live gateway answers every call.
     pub(crate) later_response_timeout: Duration,
+    /// The bytes a second that a link is taken to carry until it has shown more.
+    pub(crate) slowest_link: u64,
+    /// Uploads of this many bytes get no extra time: the slowest link carries them within the timeouts.
+    pub(crate) prompt_bytes: u64,
+    /// A link that is full of uploads loses probes. So a large upload goes on for this long after its
+    /// gateway is blamed, which leaves time for another probe.
+    pub(crate) upload_grace: Duration,
     /// How long a gateway that failed is skipped while there are others.
     pub(crate) avoid_for: Duration,
     /// The pause before the first retry. It is short, because another gateway will probably work.
@@ -59,6 +66,9 @@ pub(crate) const TUNING: Tuning = Tuning {
     queued_calls: 10_000,
     first_response_timeout: Duration::from_secs(2),
     later_response_timeout: Duration::from_secs(7),
+    slowest_link: 125_000,
+    prompt_bytes: 250_000,
+    upload_grace: Duration::from_secs(3),
     avoid_for: Duration::from_secs(5),
     first_backoff: Duration::from_millis(10),
     max_backoff: Duration::from_secs(1),

@@ -11,6 +11,7 @@ use epochwright_client::{Call, Client, Error, Options};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
 type Batches = Arc<Mutex<Vec<Vec<Value>>>>;
@@ -255,4 +256,47 @@ async fn an_id_that_is_too_long_is_rejected_without_being_sent() {
         matches!(reply.into_result::<()>(), Err(Error::Rejected(p)) if p.code == "bad_request")
     );
     assert!(batches.lock().is_empty());
+}
+
+#[tokio::test]
+async fn a_slow_upload_is_not_taken_for_silence() {
+    let attempts = Arc::<Mutex<usize>>::default();
+    let seen = attempts.clone();
+    let handle = async move |body: String| {
+        *seen.lock() += 1;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        echo(&serde_json::from_str(&body).unwrap())
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/v1/batch", post(handle))).into_future(),
+    );
+    let arguments = json!({"n": 7, "text": "x".repeat(1_000_000)});
+    assert_eq!(client.call("counter", "a", "echo", arguments).await, Ok(7));
+    assert_eq!(*attempts.lock(), 1);
+}
+
+#[tokio::test]
+async fn a_path_that_is_not_found_is_no_success() {
+    let missing = async || (StatusCode::NOT_FOUND, refuse(&Value::Null, "rejected", "not_found"));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([format!("http://{}/v1", listener.local_addr().unwrap())]).unwrap();
+    tokio::spawn(axum::serve(listener, Router::new().fallback(missing)).into_future());
+    assert!(matches!(client.status().await, Err(Error::Rejected(_))));
+    assert!(matches!(client.suspects().await, Err(Error::Rejected(_))));
+    assert!(matches!(client.cancel("a").await, Err(Error::Rejected(_))));
+}
+
+#[tokio::test]
+async fn no_connection_is_shared_with_a_stream_of_events() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([format!("https://{}", listener.local_addr().unwrap())]).unwrap();
+    tokio::spawn(async move { call(&client, 7).await });
+    let (mut socket, mut head) = (listener.accept().await.unwrap().0, [0; 5]);
+    socket.read_exact(&mut head).await.unwrap();
+    let mut hello = vec![0; u16::from_be_bytes([head[3], head[4]]).into()];
+    socket.read_exact(&mut hello).await.unwrap();
+    let only_http1 = b"\x00\x09\x08http/1.1";
+    assert!(hello.windows(only_http1.len()).any(|it| it == only_http1));
 }

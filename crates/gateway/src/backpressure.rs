@@ -5,8 +5,8 @@
 //! only cost time. In an overload the [`Throttle`] refuses calls before they are accepted.
 //!
 //! If the backlog is below its limit of calls, a whole request is accepted, so the largest batch
-//! always fits. Bytes go by Choudhury and Hahne's dynamic threshold: the less is free, the less one
-//! request or one token may take. So heavy clients are refused while there is still room for others.
+//! always fits. All that tokens share goes by Choudhury and Hahne's dynamic threshold: the less is free,
+//! the less one request or one token may take. So heavy clients are refused while others have room.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,13 +44,19 @@ impl Budget {
     }
 
     /// Whether a client that wants `claim` in all may take more, under this `limit`.
-    pub(crate) fn has_room(&self, claim: usize, limit: usize) -> bool {
+    fn has_room(&self, claim: usize, limit: usize) -> bool {
         self.used() + claim / TUNING.backlog.share_of_free < limit
     }
 
     /// Whether this share may grow by `more`, under the `limit` of all.
     pub(crate) fn may_grow(&self, more: usize, limit: usize) -> bool {
         self.whole().has_room(self.used() + more, limit)
+    }
+
+    /// Whether this share may grow by `more`, if a token that is alone may take `most`. The others
+    /// then still have a quarter as much.
+    pub(crate) fn may_take(&self, more: usize, most: usize) -> bool {
+        self.may_grow(more, most + most / TUNING.backlog.share_of_free)
     }
 
     /// Whether this share is as large as what all have left free.
@@ -129,15 +135,29 @@ pub(crate) fn is_nearly(used: usize, limit: usize) -> bool {
     used >= limit / 4 * 3
 }
 
+/// One token's shares of the budgets in [`Backpressure`].
+pub(crate) struct Account {
+    pub(crate) calls: Budget,
+    pub(crate) reads: Budget,
+    pub(crate) bytes: Budget,
+    pub(crate) unread: Budget,
+}
+
+impl Account {
+    pub(crate) fn takes_reads(&self) -> bool {
+        self.reads.may_take(0, TUNING.backlog.reads)
+    }
+}
+
 pub(crate) struct Backpressure {
-    pub(crate) backlog_calls: Budget,
+    pub(crate) backlog_calls: Shares,
     /// The part of the backlog that is reads.
-    pub(crate) backlog_reads: Budget,
-    pub(crate) backlog_bytes: Budget,
+    pub(crate) backlog_reads: Shares,
+    pub(crate) backlog_bytes: Shares,
     /// The memory of request bodies that have not been validated yet.
     pub(crate) arriving_bytes: Shares,
     /// The part of the backlog that is lines of batches which are still being validated.
-    pub(crate) unparsed_lines: Shares,
+    pub(crate) unparsed_lines: Budget,
     /// The memory of replies that clients have not read yet.
     pub(crate) unread_bytes: Shares,
     pub(crate) throttle: Throttle,
@@ -151,11 +171,11 @@ pub(crate) struct Backpressure {
 impl Backpressure {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            backlog_calls: Budget::default(),
-            backlog_reads: Budget::default(),
-            backlog_bytes: Budget::default(),
+            backlog_calls: Shares::default(),
+            backlog_reads: Shares::default(),
+            backlog_bytes: Shares::default(),
             arriving_bytes: Shares::default(),
-            unparsed_lines: Shares::default(),
+            unparsed_lines: Budget::default(),
             unread_bytes: Shares::default(),
             throttle: Throttle::new(now),
             out_of_memory: AtomicBool::new(false),
@@ -164,8 +184,16 @@ impl Backpressure {
         }
     }
 
-    /// `unread` is the caller's share of [`Self::unread_bytes`].
-    pub(crate) fn check(&self, unread: &Budget) -> Result<(), Refusal> {
+    pub(crate) fn account(&self, token: Token) -> Account {
+        Account {
+            calls: self.backlog_calls.of(token),
+            reads: self.backlog_reads.of(token),
+            bytes: self.backlog_bytes.of(token),
+            unread: self.unread_bytes.of(token),
+        }
+    }
+
+    pub(crate) fn check(&self, account: &Account) -> Result<(), Refusal> {
         if self.out_of_memory.load(Relaxed) {
             return Err(Refusal::SHORT_OF_MEMORY);
         }
@@ -173,18 +201,14 @@ impl Backpressure {
             true => TUNING.backlog.calls_near_deadline,
             false => TUNING.backlog.calls,
         };
-        if self.backlog_calls.used() < bound
-            && self.backlog_bytes.used() < TUNING.backlog.bytes
-            && unread.may_grow(0, TUNING.backlog.unread_bytes)
+        if account.calls.may_take(0, bound)
+            && account.bytes.may_take(0, TUNING.backlog.bytes)
+            && account.unread.may_grow(0, TUNING.backlog.unread_bytes)
         {
             return Ok(());
         }
         let alive = self.answered_within(TUNING.links.silence_timeout);
         Err(if alive { Refusal::OVERLOADED } else { Refusal::UNAVAILABLE })
-    }
-
-    pub(crate) fn takes_reads(&self) -> bool {
-        self.backlog_reads.used() < TUNING.backlog.reads
     }
 
     /// The part of its limit that the backlog uses, without reads and lines that may prove invalid.
@@ -195,8 +219,8 @@ impl Backpressure {
         bytes.max(calls as f64 / TUNING.backlog.calls as f64)
     }
 
-    pub(crate) fn admit(&self, calls: usize, unread: &Budget) -> Result<Charge, Refusal> {
-        self.check(unread).map(|()| self.backlog_calls.charge(calls))
+    pub(crate) fn admit(&self, calls: usize, account: &Account) -> Result<Charge, Refusal> {
+        self.check(account).map(|()| account.calls.charge(calls))
     }
 
     /// Whether a worker has answered one of this gateway's calls within `time`.

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use epochwright_cluster::overload::Client;
 use epochwright_engine::actions::is_reserved;
-use epochwright_engine::{expiry, indexes};
+use epochwright_engine::{expiry, imports, indexes};
 use epochwright_link::Grant;
 use hyper::StatusCode;
 
+use crate::backpressure::Token;
 use crate::outcome::Refusal;
 use crate::validate::make_id;
 
@@ -17,9 +19,29 @@ pub(crate) struct Caller {
     pub(crate) grant: Option<Arc<Grant>>,
     /// It is no administrator, so the runtime's own entity types are closed to it.
     pub(crate) only_calls: bool,
+    /// `None` unless the gateway knows the token.
+    pub(crate) token: Token,
 }
 
 impl Caller {
+    pub(crate) fn client(&self) -> Client {
+        Client(self.token.map_or(0, |[low, high, ..]| u16::from_le_bytes([low, high])))
+    }
+
+    /// Any token may import. The notes of an import are about request IDs, and are confined as those are.
+    pub(crate) fn check_call(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+    ) -> Result<(), Refusal> {
+        if entity == imports::TYPE {
+            self.check_id(key)
+        } else {
+            self.check_function(entity, function)
+        }
+    }
+
     pub(crate) fn check_function(&self, entity: &str, function: &str) -> Result<(), Refusal> {
         // Reading an index takes the same right as calling a function of its type with that name.
         let index = (entity == indexes::TYPE).then(|| function.rsplit_once('.')).flatten();

@@ -100,6 +100,9 @@ pub(crate) struct Status {
     /// The epoch at which a restore began this cluster, which is that time in milliseconds since 1970.
     #[serde(skip_serializing_if = "Option::is_none")]
     restored_epoch: Option<Epoch>,
+    /// The cluster's time in the backup that it was restored from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restored_time_millis: Option<u64>,
     pub(crate) view: u64,
     /// A hash of the application's version that ran the last epoch.
     version: Option<String>,
@@ -150,6 +153,7 @@ impl Status {
             epoch: cut.map_or(0, |cut| cut.epoch),
             checkpoint_epoch: control.checkpoint().map_or(0, |checkpoint| checkpoint.epoch),
             restored_epoch: control.restored_epoch().filter(|epoch| *epoch > 0),
+            restored_time_millis: control.restored_time_millis(),
             view: control.view_number(),
             version: control.version().map(|version| format!("{version:016x}")),
             partitions: view.map_or(0, |view| view.placement.owners.len()),

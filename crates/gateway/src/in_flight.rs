@@ -19,9 +19,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::overload::{Flow, Tuning};
+use epochwright_cluster::overload::{Client, Flow, Tuning};
 use epochwright_cluster::{Cut, EpochTimes, Timing};
-use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply, Request};
+use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
 
 use crate::backpressure::Backpressure;
@@ -37,10 +37,13 @@ use crate::tuning::TUNING;
 /// A call's ticket is its submission's number times this, plus the call's index in the submission.
 pub(crate) const TICKETS_EACH: u64 = TUNING.append.submission_calls as u64;
 
-/// The submission's number, and the call's index.
-pub(crate) fn split_ticket(ticket: u64) -> (u64, usize) {
-    let ticket = ticket & !Request::TRACED;
-    (ticket / TICKETS_EACH, (ticket % TICKETS_EACH) as usize)
+/// The submission's number, and the call's index. A ticket has only the number's lower bits, so this
+/// is the last such number up to `next_number`.
+pub(crate) fn split_ticket(ticket: u64, next_number: u64) -> (u64, usize) {
+    const NUMBERS: u64 = (1 << Client::TICKET_SHIFT) / TICKETS_EACH;
+    const { assert!(TICKETS_EACH.is_power_of_two()) };
+    let age = next_number.wrapping_sub(ticket / TICKETS_EACH) % NUMBERS;
+    (next_number.wrapping_sub(age), (ticket % TICKETS_EACH) as usize)
 }
 
 #[derive(Clone, Copy)]
@@ -131,7 +134,7 @@ impl InFlight {
     ) -> Self {
         Self {
             gateway,
-            rates: Rates::new(application.functions(), now),
+            rates: Rates::new(now),
             application,
             backpressure,
             metrics,
@@ -153,8 +156,7 @@ impl InFlight {
         if submission.calls.len() == 0 {
             return;
         }
-        let functions = (0..submission.calls.len()).filter_map(|at| submission.calls.function(at));
-        functions.for_each(|function| self.rates.mix.accepted(function));
+        submission.calls.flows().for_each(|(_, flows)| self.rates.mix.accepted(flows.function));
         let mut pending = Pending {
             unanswered: submission.calls.len(),
             flow: submission.calls.main_flow(),
@@ -248,9 +250,9 @@ impl InFlight {
     }
 
     pub(crate) fn record_timing(&mut self, timing: &Timing<Instant>, now: Instant) {
-        self.timer.record_timing(timing, now);
+        self.timer.record_timing(timing, self.next_number, now);
         if let Timing::Functions { ticket, spans } = timing
-            && let (number, index) = split_ticket(*ticket)
+            && let (number, index) = split_ticket(*ticket, self.next_number)
             && let Some(pending) = self.pending.get_mut(&number)
             && let Some(trace) = pending.submission.calls.trace(index)
         {
@@ -299,7 +301,7 @@ impl InFlight {
         if *reply == Reply::OUT_OF_MEMORY {
             self.out_of_memory_until = now + TUNING.backlog.out_of_memory_for;
         }
-        let (number, index) = split_ticket(reply.ticket);
+        let (number, index) = split_ticket(reply.ticket, self.next_number);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
         if reply.answer == Answer::SendAgain {
             if pending.abandoned {

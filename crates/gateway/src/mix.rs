@@ -5,11 +5,10 @@
 //! look alike at any one moment, so the gateway compares each function's calls with its own past.
 //! Functions that have grown as much as a throttled one lose the same part of their calls.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use epochwright_cluster::overload::{Flow, Flows, Tuning};
-use epochwright_engine::{Function, FunctionId};
+use epochwright_cluster::overload::{Flow, Tuning};
 
 const TUNING: Tuning = Tuning::DEFAULT;
 /// The usual rate is the median of so many rate windows. The few in which an overload had begun
@@ -19,11 +18,11 @@ const WINDOWS: usize = 64;
 const ALIKE: f64 = 1.5;
 
 pub(crate) struct Mix {
-    functions: Vec<Demand>,
+    functions: BTreeMap<Flow, Demand>,
     window_began: Instant,
 }
 
-/// One function's calls, with those that were refused. Rates are calls a second.
+/// One token's calls of one function, with those that were refused. Rates are calls a second.
 #[derive(Default)]
 struct Demand {
     flow: Flow,
@@ -39,18 +38,17 @@ struct Demand {
 }
 
 impl Mix {
-    pub(crate) fn new(functions: &[Function], now: Instant) -> Self {
-        let flows = functions.iter().map(|it| Flows::of(&it.entity, "", &it.name).function);
-        let functions = flows.map(|flow| Demand { flow, ..Demand::default() }).collect();
-        Self { functions, window_began: now }
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { functions: BTreeMap::new(), window_began: now }
     }
 
-    pub(crate) fn accepted(&mut self, function: FunctionId) {
-        self.functions[usize::from(function.0)].calls += 1;
+    pub(crate) fn accepted(&mut self, flow: Flow) {
+        self.functions.entry(flow).or_insert_with(|| Demand { flow, ..Demand::default() }).calls +=
+            1;
     }
 
     pub(crate) fn refused(&mut self, flow: Flow, calls: u32) {
-        self.functions.iter_mut().filter(|it| it.flow == flow).for_each(|it| it.calls += calls);
+        self.functions.entry(flow).and_modify(|it| it.calls += calls);
     }
 
     pub(crate) fn advance(&mut self, is_calm: bool, now: Instant) {
@@ -58,7 +56,7 @@ impl Mix {
             return;
         }
         let seconds = (now - std::mem::replace(&mut self.window_began, now)).as_secs_f64();
-        for it in &mut self.functions {
+        for it in self.functions.values_mut() {
             let rate = f64::from(std::mem::take(&mut it.calls)) / seconds;
             it.recent = it.recent.midpoint(rate);
             if is_calm && rate > 0.0 {
@@ -83,7 +81,7 @@ impl Mix {
     }
 
     fn grown(&self) -> impl Iterator<Item = &Demand> {
-        self.functions.iter().filter(|it| it.has_grown())
+        self.functions.values().filter(|it| it.has_grown())
     }
 }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use epochwright_cluster::overload::{Flow, Flows};
+use epochwright_cluster::overload::{Client, Flow, Flows};
 use epochwright_engine::{Action, Call, Function, FunctionId, Request};
 
-use crate::backpressure::{Backpressure, Charge};
+use crate::backpressure::{Account, Charge};
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
 use crate::reply_writer::{ReplyWriter, Tag};
@@ -63,11 +63,11 @@ impl Calls {
         Self { text, entries, ..Self::default() }
     }
 
-    pub(crate) fn push_lookup(&mut self, id: &str) {
+    pub(crate) fn push_lookup(&mut self, id: &str, client: Client) {
         let start = self.text.len() as u32;
         self.text.push_str(id);
         let end = self.text.len() as u32;
-        let (bounds, flows) = ([start, end, end, end], Flows::default());
+        let (bounds, flows) = ([start, end, end, end], Flows::default().of_client(client));
         self.entries.push(Entry { bounds, target: Target::Lookup, flows, tag: 0, answered: false });
     }
 
@@ -156,7 +156,7 @@ impl Calls {
             let byte = (self.text.len() * quarters / 4) as u32;
             self.entries.partition_point(|entry| entry.bounds[3] < byte)
         });
-        let Flows { entity, function } = self.entries[middle].flows;
+        let Flows { entity, function, .. } = self.entries[middle].flows;
         let shares_it =
             |other: usize| other != middle && self.entries[other].flows.entity == entity;
         if shares_it(first) || shares_it(last) { entity } else { function }
@@ -169,7 +169,7 @@ impl Calls {
     }
 
     /// The calls that have no answer yet. A call's ticket is `first_ticket` plus its index, with
-    /// one more bit if it is traced.
+    /// its client, and one more bit if it is traced.
     pub(crate) fn unanswered<'a>(
         &'a self,
         first_ticket: u64,
@@ -194,6 +194,7 @@ impl Calls {
                 }
             };
             let is_traced = self.traces.contains_key(&((ticket - first_ticket) as usize));
+            let ticket = entry.flows.client.ticket(ticket);
             let ticket = if is_traced { ticket | Request::TRACED } else { ticket };
             Request { ticket, id: &self.text[id..key], action }
         })
@@ -222,9 +223,9 @@ impl Submission {
         calls: Calls,
         client: ReplyWriter,
         admitted: &mut Charge,
-        backpressure: &Backpressure,
+        account: &Account,
     ) -> Self {
-        let memory = backpressure.backlog_bytes.charge(calls.memory());
+        let memory = account.bytes.charge(calls.memory());
         Self {
             backlog: admitted.split_off(calls.len()),
             reads: None,

@@ -6,6 +6,8 @@
 //! (Beyer et al., 2016). The surplus discovers any new capacity, and shows the workers that the
 //! overload continues. Gateways need not coordinate, because each follows its own replies.
 //!
+//! Each token has flows of its own, so no token is throttled for the calls of another.
+//!
 //! The functions that have [grown with](crate::mix) a throttled one are throttled too.
 
 use std::collections::BTreeMap;
@@ -16,7 +18,7 @@ use std::time::Instant;
 
 use arc_swap::{ArcSwap, Guard};
 use epochwright_cluster::overload::{Flow, Flows, Tuning};
-use epochwright_engine::{Answer, Function};
+use epochwright_engine::Answer;
 
 use crate::mix::Mix;
 
@@ -128,8 +130,8 @@ struct Rate {
 }
 
 impl Rates {
-    pub(crate) fn new(functions: &[Function], now: Instant) -> Self {
-        Self { flows: BTreeMap::new(), mix: Mix::new(functions, now) }
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { flows: BTreeMap::new(), mix: Mix::new(now) }
     }
 
     pub(crate) fn count(&mut self, flows: Flows, bytes: usize, answer: &Answer, now: Instant) {

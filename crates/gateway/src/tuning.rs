@@ -131,7 +131,7 @@ pub(crate) struct BrowserTuning {
 
 /// Bounds on what is held for clients.
 pub(crate) struct BacklogTuning {
-    /// The most unanswered calls. It is large, so that bursts and pauses cost only time.
+    /// The most unanswered calls of one token. It is large, so that bursts and pauses cost only time.
     pub(crate) calls: usize,
     /// The same while calls wait so long that they are about to time out. More would only time out
     /// too.
@@ -139,7 +139,7 @@ pub(crate) struct BacklogTuning {
     /// The part of the backlog that reads may take, so that too many reads cannot get calls
     /// refused.
     pub(crate) reads: usize,
-    /// Bounds the memory of unanswered calls.
+    /// Bounds the memory of one token's unanswered calls.
     pub(crate) bytes: usize,
     /// Bounds the memory of request bodies that are still arriving.
     pub(crate) arriving_bytes: usize,
@@ -234,7 +234,7 @@ pub(crate) struct LinksTuning {
 
 /// Readers of events.
 pub(crate) struct EventsTuning {
-    /// On Kafka each reader has a consumer, with its own threads and connections.
+    /// For one token. On Kafka each reader has a consumer, with its own threads and connections.
     pub(crate) max_readers: usize,
     /// Reading a cursor's marks takes one too, for a moment. Further requests wait their turn.
     pub(crate) max_mark_readers: usize,

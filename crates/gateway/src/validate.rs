@@ -150,13 +150,13 @@ impl<'a> Validator<'a> {
         let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments, parent } =
             *call;
         check_id(id)?;
-        self.caller.check_function(entity, name)?;
+        self.caller.check_call(entity, key, name)?;
         if !is_read {
             self.caller.check_id(id)?;
         }
         check_key(key)?;
         let function = self.catalog.find(entity, name);
-        let flows = Flows::of(entity, key, name);
+        let flows = Flows::of(entity, key, name).of_client(self.caller.client());
         if function.is_ok() && !is_read && !self.gate.allows(flows, self.now) {
             return Err(Refusal::OVERLOADED);
         }

@@ -94,6 +94,11 @@ impl Cursor {
         if self.incarnation == incarnation { Ok(()) } else { Err(deleted()) }
     }
 
+    /// Whether it was made before the topic's first event.
+    pub(super) fn is_unbound(&self) -> bool {
+        self.incarnation == 0
+    }
+
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(self.tag.as_bytes());
         write!(out, "{:0INCARNATION_DIGITS$x}", self.incarnation)

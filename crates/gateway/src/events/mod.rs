@@ -12,6 +12,7 @@
 //! The cluster's [record](epochwright_cluster::TopicRecord) of a topic says where it starts, whatever
 //! the log shows. If the log lacks events that were not dropped, no reader is let past them.
 
+mod checks;
 mod cursor;
 mod kept;
 mod reader;
@@ -25,13 +26,14 @@ use epochwright_log::{Log, LogError, Offset, Stream};
 use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use self::cursor::Cursor;
 use self::kept::{Kept, Shown};
 pub(crate) use self::reader::Lines;
 use self::reader::Reader;
+use crate::backpressure::{Charge, Shares, Token};
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
 use crate::validate::make_id;
@@ -40,7 +42,10 @@ pub(crate) struct Events {
     /// Empty until the gateway has connected.
     pub(crate) log: OnceLock<Arc<dyn Log>>,
     control: watch::Receiver<ControlLog>,
-    readers: Arc<Semaphore>,
+    readers: Shares,
+    /// The open requests that describe a topic. They wait in one queue with those of new readers.
+    questions: Shares,
+    checks: checks::ChecksByTopic,
     pub(crate) sent: Counter,
 }
 
@@ -48,22 +53,24 @@ pub(crate) struct Events {
 struct Query {
     after: Option<Cursor>,
     follows: bool,
+    wants_end: bool,
     heartbeat: Duration,
 }
 
 impl Events {
     pub(crate) fn new(control: watch::Receiver<ControlLog>) -> Self {
-        let readers = Arc::new(Semaphore::new(TUNING.events.max_readers));
-        Self { log: OnceLock::new(), control, readers, sent: Counter::default() }
+        let (readers, questions, checks) = Default::default();
+        Self { log: OnceLock::new(), control, readers, questions, checks, sent: Counter::default() }
     }
 
     pub(crate) fn readers(&self) -> usize {
-        TUNING.events.max_readers - self.readers.available_permits()
+        self.readers.used()
     }
 
     /// `GET /v1/events/{topic}`. `marks_its_end`: a whole response can be told from a broken one.
     pub(crate) async fn stream(
         &self,
+        token: Token,
         topic: &str,
         query: &str,
         marks_its_end: bool,
@@ -75,10 +82,7 @@ impl Events {
                  breaks off looks complete",
             ));
         }
-        let permit = self.readers.clone().try_acquire_owned().map_err(|_| {
-            let message = "this gateway has as many readers of events as it takes; try another";
-            Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
-        })?;
+        let place = take_place(&self.readers, token)?;
         let (cursor, kept) = self.locate(&**log, topic, query.after, !query.follows).await?;
         let reader = Reader {
             topics: log.topics(),
@@ -87,14 +91,21 @@ impl Events {
             cursor,
             until: (!query.follows).then(|| kept.ends()),
             sent: self.sent.clone(),
-            permit,
+            place,
+            checks: self.checks.of(topic),
         };
-        Ok(reader.lines(kept.bounds, query.heartbeat))
+        Ok(reader.lines(kept.bounds, query.heartbeat, query.wants_end))
     }
 
     /// `GET /v1/topics/{topic}`: how many events follow the cursor, and the cursors around them.
-    pub(crate) async fn describe(&self, topic: &str, query: &str) -> Result<String, Refusal> {
+    pub(crate) async fn describe(
+        &self,
+        token: Token,
+        topic: &str,
+        query: &str,
+    ) -> Result<String, Refusal> {
         let (log, query) = self.parse(topic, query)?;
+        let _place = take_place(&self.questions, token)?;
         let (mut cursor, kept) = self.locate(&**log, topic, query.after, false).await?;
         let (start, events) =
             (cursor.text(), kept.skip_all(&*log.topics(), topic, &mut cursor).await?);
@@ -104,20 +115,25 @@ impl Events {
     fn parse(&self, topic: &str, text: &str) -> Result<(&Arc<dyn Log>, Query), Refusal> {
         check_topic(topic).map_err(Refusal::bad_request)?;
         let log = self.log.get().ok_or(UNAVAILABLE)?;
-        let mut query =
-            Query { after: None, follows: true, heartbeat: TUNING.events.slow_heartbeat };
+        let mut query = Query {
+            after: None,
+            follows: true,
+            wants_end: false,
+            heartbeat: TUNING.events.slow_heartbeat,
+        };
         for pair in text.split('&').filter(|pair| !pair.is_empty()) {
             match pair.split_once('=') {
-                Some(("after", "") | ("heartbeat", "false") | ("follow", "true")) => {}
+                Some(("after", "") | ("heartbeat" | "end", "false") | ("follow", "true")) => {}
                 Some(("after", cursor)) => {
                     let cursor = percent_decode_str(cursor).decode_utf8_lossy();
                     query.after = Some(Cursor::parse(&cursor, topic, self.identity(&**log)?)?);
                 }
                 Some(("follow", "false")) => query.follows = false,
+                Some(("end", "true")) => query.wants_end = true,
                 Some(("heartbeat", "true")) => query.heartbeat = TUNING.events.fast_heartbeat,
                 _ => {
                     return Err(Refusal::bad_request(format!(
-                        "the query may have after=CURSOR, follow=false and heartbeat=true, not {pair}"
+                        "the query may have after=CURSOR, follow=false, end=true and heartbeat=true, not {pair}"
                     )));
                 }
             }
@@ -142,9 +158,14 @@ impl Events {
             Some((shown.without_dropped(&*log.topics(), &self.control, topic).await.ok()?, loss))
         });
         let (kept, loss) = survey.await.ok().flatten().ok_or(UNAVAILABLE)?;
+        let follows_loss =
+            self.control.borrow().topics().get(topic).is_some_and(|it| it.follows_loss);
         let mut cursor = match (after, loss) {
             (Some(_), Some(Loss::Replaced)) => return Err(cursor::lost(topic)),
             (Some(cursor), _) if cursor.is_beyond(&kept.bounds) => return Err(cursor::deleted()),
+            (Some(cursor), _) if cursor.is_unbound() && follows_loss => {
+                return Err(cursor::deleted());
+            }
             (Some(cursor), _) => cursor,
             (None, Some(_)) => {
                 return Err(Refusal::new(UNAVAILABLE.status, "unavailable", Loss::advice(topic)));
@@ -216,6 +237,15 @@ impl Events {
         let taken = control.wait_for(|it| it.last_cut().is_some_and(has_taken_it)).await;
         Some(taken.ok()?.last_cut()?.epoch)
     }
+}
+
+fn take_place(places: &Shares, token: Token) -> Result<Charge, Refusal> {
+    let share = places.of(token);
+    if share.may_take(0, TUNING.events.max_readers) {
+        return Ok(share.charge(1));
+    }
+    let message = "this gateway has as many readers of events as it takes; try another";
+    Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message))
 }
 
 const UNAVAILABLE: Refusal = Refusal::fixed(

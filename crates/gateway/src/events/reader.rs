@@ -11,15 +11,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::{ControlLog, Loss};
+use epochwright_engine::Epoch;
 use epochwright_log::{LogError, Offset, Record, TopicRecords, Topics};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::checks::Checks;
 use super::cursor::{Cursor, Mark};
 use super::kept::{Kept, Shown};
+use crate::backpressure::{Budget, Charge};
 use crate::tuning::TUNING;
 
 /// Whole lines of NDJSON, or a space.
@@ -33,7 +36,8 @@ pub(super) struct Reader {
     /// Where it ends, unless it follows the topic.
     pub(super) until: Option<Vec<Offset>>,
     pub(super) sent: Counter,
-    pub(super) permit: OwnedSemaphorePermit,
+    pub(super) place: Charge,
+    pub(super) checks: Arc<Checks>,
 }
 
 /// One reader of the log.
@@ -53,20 +57,27 @@ impl Reader {
     /// A stream that follows its topic gives a space after each `heartbeat` without an event. JSON
     /// ignores it, and both sides notice a connection that has died. While places for readers are
     /// scarce, every stream gets the fast heartbeat, so that those which have hung up free theirs.
-    pub(super) fn lines(mut self, bounds: Vec<Range<Offset>>, heartbeat: Duration) -> Lines {
-        let places = self.permit.semaphore().clone();
+    pub(super) fn lines(
+        mut self,
+        bounds: Vec<Range<Offset>>,
+        heartbeat: Duration,
+        wants_end: bool,
+    ) -> Lines {
+        let places = self.place.budget().clone();
         let (source, follows) = (self.open(&bounds, &[], 0), self.until.is_none());
-        let lines = stream::try_unfold((self, source), async |(mut reader, mut source)| {
-            let lines = reader.next(&mut source).await?;
-            Ok(lines.map(|lines| (lines, (reader, source))))
-        });
+        let end = wants_end.then_some(Bytes::from_static(b"null\n"));
+        let lines =
+            stream::try_unfold((self, source, end), async |(mut reader, mut source, mut end)| {
+                let lines = reader.next(&mut source).await?.or_else(|| end.take());
+                Ok(lines.map(|lines| (lines, (reader, source, end))))
+            });
         if !follows {
             return lines.boxed();
         }
-        let beat = move |(mut lines, places): (Lines, Arc<Semaphore>)| async move {
+        let beat = move |(mut lines, places): (Lines, Budget)| async move {
             let due = Instant::now() + heartbeat;
             let next = loop {
-                let is_scarce = || places.available_permits() < TUNING.events.max_readers / 2;
+                let is_scarce = || places.is_heavy(TUNING.events.max_readers);
                 match timeout(TUNING.events.fast_heartbeat, lines.next()).await {
                     Ok(next) => break next?,
                     Err(_) if Instant::now() >= due || is_scarce() => {
@@ -129,6 +140,8 @@ impl Reader {
     fn write(&mut self, records: TopicRecords) -> io::Result<Bytes> {
         let bytes: usize = records.iter().map(|(_, record)| record.bytes.len() + 64).sum();
         let (mut lines, mut events) = (Vec::with_capacity(bytes), 0);
+        let ledger = self.control.borrow().topics().clone();
+        let record = ledger.get(&self.topic);
         for (partition, Record { offset, bytes }) in records {
             let mark = Some(Mark::of(&bytes));
             if offset < self.cursor.next[partition] {
@@ -137,6 +150,10 @@ impl Reader {
                 continue;
             }
             (self.cursor.next[partition], self.cursor.marks[partition]) = (offset + 1, mark);
+            let fence = record.and_then(|it| it.fence_at(partition, offset));
+            if fence.is_some_and(|fence| epoch_of(&bytes).is_some_and(|epoch| epoch < fence)) {
+                continue;
+            }
             // Anything else was put in a Kafka topic by some other program.
             if bytes.starts_with(br#"{"position":"#) {
                 lines.extend_from_slice(br#"{"cursor":""#);
@@ -199,14 +216,15 @@ impl Reader {
     async fn is_stuck(&mut self, source: &mut Source) -> io::Result<bool> {
         // Kafka's consumer goes on into a new topic of the same name. A later check will do, if the
         // log does not say.
-        let incarnation = self.topics.incarnation(&self.topic).await;
+        let incarnation = self.checks.incarnation.ask(self.topics.incarnation(&self.topic)).await;
         self.bind(incarnation.unwrap_or_default())?;
         let next = &self.cursor.next;
         let reported = self.control.borrow().topic_ends(&self.topic).to_vec();
         let mut is_behind =
             Vec::from_iter(next.iter().zip(&source.checked).map(|(now, then)| now == then));
         if is_behind.contains(&true) || reported.len() > next.len() {
-            let bounds = self.ask(|| self.topics.bounds(&self.topic)).await?;
+            let bounds =
+                self.ask(|| self.checks.bounds.ask(self.topics.bounds(&self.topic))).await?;
             if bounds.len() != next.len() {
                 return Ok(true);
             }
@@ -263,4 +281,9 @@ impl Reader {
             failures,
         }
     }
+}
+
+fn epoch_of(event: &[u8]) -> Option<Epoch> {
+    let digits = event.strip_prefix(br#"{"position":["#)?.split(|&byte| byte == b',').next()?;
+    str::from_utf8(digits).ok()?.parse().ok()
 }

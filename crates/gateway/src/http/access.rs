@@ -5,7 +5,9 @@
 
 use std::net::SocketAddr;
 
-use epochwright_link::{Acceptor, Insecure, NamedTokens, Reloaded, SecurityArgs, Tokens};
+use epochwright_link::{
+    Acceptor, Insecure, NamedTokens, Reloaded, SecurityArgs, TokenArgs, Tokens,
+};
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HeaderValue, ORIGIN};
 use hyper::http::request::Parts;
@@ -38,13 +40,17 @@ pub struct Access {
 
 impl Access {
     /// The rules for a port at `address`. Fails if the port would be unprotected on a network
-    /// without `--insecure`.
+    /// without `--insecure`. With credentials it always needs a token: one of `tokens`, or else of theirs.
     pub fn new(
         address: SocketAddr,
         security: &SecurityArgs,
         tokens: &Tokens,
     ) -> anyhow::Result<Self> {
         let credentials = security.credentials();
+        let tokens = match (tokens.strongest(), &credentials) {
+            (None, Some(folder)) => &TokenArgs::default().read(Some(folder))?,
+            _ => tokens,
+        };
         let beyond_loopback = !address.ip().to_canonical().is_loopback();
         if tokens.strongest().is_none() {
             security.insecure.permit(&address.to_string(), Insecure::ADD_CREDENTIALS)?;
@@ -99,7 +105,15 @@ impl Access {
 
     /// Whether this port has tokens, and the request has none of them.
     pub(super) fn is_stranger(&self, headers: &HeaderMap) -> bool {
-        !self.tokens.is_empty() && self.identify(token_hash(headers)).0 == Permission::Anyone
+        self.known_token(headers).is_none()
+    }
+
+    /// The token that a request counts against, unless it is a stranger's.
+    pub(super) fn known_token(&self, headers: &HeaderMap) -> Option<Token> {
+        if self.tokens.is_empty() {
+            return Some(None);
+        }
+        self.identify(token_hash(headers)).1.token.map(Some)
     }
 
     /// A named token may have been revoked or replaced while the request's body arrived.
@@ -120,16 +134,19 @@ impl Access {
     }
 
     fn identify(&self, hash: Option<blake3::Hash>) -> (Permission, Caller) {
+        let token = hash.map(Into::into);
         if let Some((_, permission)) = self.tokens.iter().find(|(token, _)| Some(*token) == hash) {
             let only_calls = *permission != Permission::Administer;
-            return (*permission, Caller { grant: None, only_calls });
+            return (*permission, Caller { grant: None, only_calls, token });
         }
         let grant = || self.named_tokens.as_ref()?.get().get(&hash?).cloned();
         match grant() {
             Some(grant) if grant.admin => {
-                (Permission::Administer, Caller { grant: Some(grant), only_calls: false })
+                (Permission::Administer, Caller { grant: Some(grant), only_calls: false, token })
             }
-            Some(grant) => (Permission::Call, Caller { grant: Some(grant), only_calls: true }),
+            Some(grant) => {
+                (Permission::Call, Caller { grant: Some(grant), only_calls: true, token })
+            }
             None => (Permission::Anyone, Caller::default()),
         }
     }

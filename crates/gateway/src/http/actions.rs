@@ -1,15 +1,14 @@
 //! The operator's paths for actions and jobs. Each is a call of a built-in entity.
 
-use std::time::SystemTime;
+use std::time::Duration;
 
-use epochwright_engine::actions::{Listing, OPERATOR, REPLY_LIFETIME, TYPE};
+use epochwright_engine::actions::{Listing, OPERATOR, TYPE, expiring_id};
 use epochwright_engine::jobs;
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 use serde_json::json;
 
 use super::Frontend;
-use super::access::token;
 use super::batcher::Reply;
 use super::routes::{decode, parent};
 use crate::caller::Caller;
@@ -103,14 +102,14 @@ impl Frontend {
         let id = super::request_id::of_call(head, caller);
         let mut id = id.ok_or_else(|| Refusal::bad_request(super::request_id::UNREADABLE_ID))?;
         let id_is_new = !head.headers.contains_key(super::request_id::IDEMPOTENCY_KEY);
-        if id_is_new {
-            let until = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + REPLY_LIFETIME;
-            id = format!("until:{}:{id}", until.as_secs()).into();
+        if id_is_new && !is_read {
+            let time = self.control.borrow().last_cut().ok_or(Refusal::UNAVAILABLE)?.stamp.time;
+            id = expiring_id(&id, Duration::from_micros(time)).into();
         }
-        let id = &id;
+        let id = &self.unquoted(caller, &id).await?;
         let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
-        let reply = batcher.submit_call(token(&head.headers), |calls| {
+        let reply = batcher.submit_call(caller.token, |calls| {
             Validator::new(&self.catalog, &self.backpressure.throttle, caller).call(&call, calls)
         })?;
         reply.await.map_err(|_| Refusal::UNAVAILABLE)

@@ -12,10 +12,9 @@ use hyper::body::{Frame, Incoming};
 use hyper::http::request::Parts;
 use memchr::memmem::Finder;
 
-use super::access::token;
 use super::response::{Frames, NDJSON, Response, streamed, whole};
 use super::{Frontend, body, routes};
-use crate::backpressure::Charge;
+use crate::backpressure::Account;
 use crate::caller::Caller;
 use crate::limits;
 use crate::line::{Line, salvage_id};
@@ -33,9 +32,9 @@ impl Frontend {
         head: &Parts,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
-        let (received, token) = (Instant::now(), token(&head.headers));
-        let unread = &self.backpressure.unread_bytes.of(token);
-        self.backpressure.check(unread)?;
+        let (received, account) = (Instant::now(), &self.backpressure.account(caller.token));
+        let unread = &account.unread;
+        self.backpressure.check(account)?;
         let body =
             body::receive(head, body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
         let (caller, parent) = (&self.access.check_again(head, caller)?, &routes::parent(head));
@@ -45,19 +44,15 @@ impl Frontend {
             return Err(Refusal::too_large("a batch", limits::BATCH_LINES, "lines"));
         }
         // Parsing is most of a gateway's work, so too many reads must be refused without it.
-        let (mark, takes_reads) = (Finder::new(br#""read""#), self.backpressure.takes_reads());
+        let (mark, takes_reads) = (Finder::new(br#""read""#), account.takes_reads());
         if !takes_reads && count > 0 && lines.iter().all(|line| mark.find(line).is_some()) {
             return Err(Refusal::OVERLOADED);
         }
         // Lines fill the backlog before anyone knows whether their token may make them.
-        let unparsed = self.backpressure.unparsed_lines.of(token);
-        if !self.backpressure.backlog_calls.has_room(unparsed.used(), TUNING.backlog.calls) {
-            return Err(Refusal::OVERLOADED);
-        }
-        let mut admitted = self.backpressure.admit(count, unread)?;
-        let mut unparsed = unparsed.charge(count);
+        let mut admitted = self.backpressure.admit(count, account)?;
+        let mut unparsed = self.backpressure.unparsed_lines.charge(count);
         let likely_reads = mark.find_iter(&body.bytes).take(count).count();
-        let unparsed_reads = self.backpressure.backlog_reads.charge(likely_reads);
+        let unparsed_reads = account.reads.charge(likely_reads);
 
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
         let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller)
@@ -66,13 +61,14 @@ impl Frontend {
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), unread);
             let (calls, reads) = self.validate_some(&mut rest, parent, &mut validator, &mut client);
-            let backlog = &self.backpressure.backlog_bytes;
-            let fits = backlog.has_room(body.bytes.len(), TUNING.backlog.bytes);
-            self.submit_some(false, fits, calls, client, &mut admitted, received).await;
+            let fits = account.bytes.may_take(body.bytes.len(), TUNING.backlog.bytes);
+            let calls = Submission::new(calls, client, &mut admitted, account);
+            self.submit_some(false, fits, calls, account, received).await;
             if reads.len() > 0 {
                 let client = ReplyWriter::new(sender.clone(), unread);
                 let fits = fits && takes_reads;
-                self.submit_some(true, fits, reads, client, &mut admitted, received).await;
+                let reads = Submission::new(reads, client, &mut admitted, account);
+                self.submit_some(true, fits, reads, account, received).await;
             }
             unparsed.set(admitted.amount());
             if !rest.is_empty() {
@@ -140,19 +136,16 @@ impl Frontend {
         &self,
         are_reads: bool,
         fits: bool,
-        calls: Calls,
-        client: ReplyWriter,
-        admitted: &mut Charge,
+        mut submission: Submission,
+        account: &Account,
         received: Instant,
     ) {
-        if calls.len() == 0 {
+        if submission.calls.len() == 0 {
             return;
         }
-        let backlog_reads = &self.backpressure.backlog_reads;
-        let mut submission = Submission::new(calls, client, admitted, &self.backpressure);
         submission.received = received;
         if fits {
-            submission.reads = are_reads.then(|| backlog_reads.charge(submission.calls.len()));
+            submission.reads = are_reads.then(|| account.reads.charge(submission.calls.len()));
             let to = if are_reads { &self.submit_reads } else { &self.submit };
             // Sending fails only if the gateway is stopping. The response is then cut off.
             let _ = to.send(submission).await;

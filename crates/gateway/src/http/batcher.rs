@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::backpressure::{Backpressure, Token};
+use crate::backpressure::{Account, Backpressure, Token};
 use crate::outcome::Refusal;
 use crate::reply_writer::{Chunk, Chunks, ReplyWriter};
 use crate::submission::{Calls, Submission};
@@ -38,7 +38,7 @@ pub(crate) struct Batcher {
 #[derive(Default)]
 struct OpenCalls {
     /// The submissions that wait to be sent. All but each token's last are full.
-    unsent: Vec<(Token, Submission)>,
+    unsent: Vec<(Token, Account, Submission)>,
     /// The waiting callers, by their call's tag. Every call gets exactly one reply, which frees its
     /// tag.
     callers: Slab<oneshot::Sender<Reply>>,
@@ -69,27 +69,26 @@ impl Batcher {
         push: Push,
     ) -> Result<oneshot::Receiver<Reply>, Refusal> {
         let OpenCalls { unsent, callers } = &mut *self.open.lock();
-        let last = unsent.iter().rposition(|(owner, _)| *owner == token);
-        let index = last.filter(|&last| !unsent[last].1.calls.is_full()).unwrap_or_else(|| {
+        let last = unsent.iter().rposition(|(owner, ..)| *owner == token);
+        let index = last.filter(|&last| !unsent[last].2.calls.is_full()).unwrap_or_else(|| {
             let calls = Calls::with_capacity(TUNING.http.usual_calls, USUAL_BYTES);
-            let unread = self.backpressure.unread_bytes.of(token);
-            let client = ReplyWriter::new(self.replies.clone(), &unread);
-            let mut none = self.backpressure.backlog_calls.charge(0);
-            unsent.push((token, Submission::new(calls, client, &mut none, &self.backpressure)));
+            let account = self.backpressure.account(token);
+            let client = ReplyWriter::new(self.replies.clone(), &account.unread);
+            let submission = Submission::new(calls, client, &mut account.calls.charge(0), &account);
+            unsent.push((token, account, submission));
             self.has_unsent.notify_one();
             unsent.len() - 1
         });
-        let (_, submission) = &mut unsent[index];
-        self.backpressure.check(submission.client.unread())?;
-        if self.are_reads && !self.backpressure.takes_reads() {
+        let (_, account, submission) = &mut unsent[index];
+        self.backpressure.check(account)?;
+        if self.are_reads && !account.takes_reads() {
             return Err(Refusal::OVERLOADED);
         }
         push(&mut submission.calls)?;
         let (caller, reply) = oneshot::channel();
         submission.admit_last(callers.insert(caller) as u32);
         if self.are_reads {
-            let reads =
-                submission.reads.get_or_insert_with(|| self.backpressure.backlog_reads.charge(0));
+            let reads = submission.reads.get_or_insert_with(|| account.reads.charge(0));
             reads.set(submission.calls.len());
         }
         Ok(reply)
@@ -101,7 +100,7 @@ impl Batcher {
             // Let the connections that are ready add their calls first.
             tokio::task::yield_now().await;
             let unsent = std::mem::take(&mut self.open.lock().unsent);
-            for (_, submission) in unsent.into_iter().filter(|(_, it)| it.calls.len() > 0) {
+            for (.., submission) in unsent.into_iter().filter(|(.., it)| it.calls.len() > 0) {
                 if submit.send(submission).await.is_err() {
                     return;
                 }

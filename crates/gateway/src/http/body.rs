@@ -65,7 +65,7 @@ pub(super) async fn receive(
     let mut received = tokio::select! {
         biased;
         received = read => received?,
-        () = overdue(backpressure) => return Err(Refusal::BODY_INCOMPLETE),
+        () = overdue(head, backpressure) => return Err(Refusal::BODY_INCOMPLETE),
     };
     check_encoding(head, &received.bytes)?;
     if received.bytes.starts_with(BYTE_ORDER_MARK) {
@@ -79,6 +79,7 @@ fn check_encoding(head: &Parts, body: &[u8]) -> Result<(), Refusal> {
     let found = match body {
         [0x1f, 0x8b, ..] => "is compressed with gzip".into(),
         [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => "has the byte order mark of UTF-16".into(),
+        [b' '..=b'~', 0, ..] | [0, b' '..=b'~', ..] => "is in UTF-16".into(),
         // Some clients name a character set in this header, so it counts only if the body is not UTF-8.
         _ => match head.headers.get(CONTENT_ENCODING) {
             Some(name) if name != "identity" && str::from_utf8(body).is_err() => {
@@ -91,13 +92,12 @@ fn check_encoding(head: &Parts, body: &[u8]) -> Result<(), Refusal> {
     Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_request", message))
 }
 
-/// Ends when a body has had its time, which is short if slow bodies are about to get others refused.
-async fn overdue(backpressure: &Backpressure) {
+/// Ends when a body has had its time, which is short if its token's slow bodies leave little room.
+async fn overdue(head: &Parts, backpressure: &Backpressure) {
     let mut waited = TUNING.http.timeout_when_short;
     sleep(waited).await;
-    while waited < TUNING.http.body_timeout
-        && backpressure.arriving_bytes.used() < TUNING.backlog.arriving_bytes / 2
-    {
+    let share = backpressure.arriving_bytes.of(token(&head.headers));
+    while waited < TUNING.http.body_timeout && !share.is_heavy(TUNING.backlog.arriving_bytes) {
         sleep(TUNING.http.delivery_check_interval).await;
         waited += TUNING.http.delivery_check_interval;
     }

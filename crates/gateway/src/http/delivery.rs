@@ -5,7 +5,7 @@
 //! when they are written, and the connection checks on them at fixed intervals. Nothing can take back
 //! bytes that hyper already holds, so an overdue response closes its whole connection.
 //!
-//! A client has plenty of time, unless the port is short of room. Then those who keep it waiting make
+//! A client has plenty of time, unless its token leaves the port short of room. Then those who keep it waiting make
 //! way for the others. Time is counted in checks, so a pause of this process is blamed on no client.
 //!
 //! A client's system makes room in large steps, and between two of them a very slow reader looks just
@@ -75,6 +75,12 @@ impl Deliveries {
         let (responses, charge) = (Slab::new(), of_port.charge(0));
         let state = State { responses, charge, extension: None, is_active: false };
         Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Counts the responses against this share from now on.
+    pub(super) fn assign_to(&self, share: &Budget) {
+        let mut state = self.0.lock();
+        state.charge = share.charge(state.charge.amount());
     }
 
     pub(super) fn begin_request(&self) {

@@ -101,7 +101,9 @@ pub(crate) fn max_connections() -> usize {
 /// What the connections of one port share.
 #[derive(Default)]
 struct Port {
-    unread_responses: Budget,
+    /// The connections that keep their places on a full port.
+    places: Shares,
+    unread_responses: Shares,
     /// The connections whose clients get more than the usual time to read.
     extensions: Budget,
     /// The bytes that are held for connections which have shown no token.
@@ -143,7 +145,7 @@ async fn accept_at_most(
         }
         turn = (turn + 1) % threads.len();
         let (thread, frontend) = &threads[turn];
-        let (visitor, dismissed) = Visitor::new(port.clone());
+        let (visitor, dismissed) = Visitor::new(port.clone(), most);
         let serving = serve_connection(socket, frontend.clone(), port.clone(), visitor);
         let until_dismissed = async move {
             tokio::select! {
@@ -167,18 +169,22 @@ async fn serve_connection(
     delivery::report_small_steps(&socket);
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
-    let (deliveries, streams) = (Deliveries::new(&port.unread_responses), NewStreams::new());
+    let (deliveries, streams) =
+        (Deliveries::new(&port.unread_responses.of(None)), NewStreams::new());
     let requests = OpenRequests::of_stranger(&port);
     let is_short_of_room = || {
-        port.unread_responses.used() >= TUNING.http.max_unread_responses
+        let unread = port.unread_responses.of(requests.token());
+        !unread.may_take(0, TUNING.http.max_unread_responses)
             || frontend.is_short_of_memory(requests.token())
     };
     let service = service_fn(|request: Request<Incoming>| {
-        if visitor.begin_request(|| frontend.access().is_stranger(request.headers())) {
-            requests.assign_to(access::token(request.headers()), &port);
+        let token = frontend.access().known_token(request.headers());
+        visitor.begin_request(token);
+        if token.is_some_and(|token| requests.show(token, &port)) {
+            deliveries.assign_to(&port.unread_responses.of(requests.token()));
         }
         deliveries.begin_request();
-        let open = requests.open(&request);
+        let open = requests.open(&request, token.flatten(), &port);
         if open.is_none() {
             streams.close();
         }

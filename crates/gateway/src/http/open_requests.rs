@@ -3,11 +3,13 @@
 //! Over HTTP/2 a few bytes open a stream that takes kilobytes, and one more byte repeats a header. So
 //! a request is charged for what it takes in memory, whatever it took on the wire. A connection's
 //! requests count against the first token that it has shown, and until then against the strangers.
+//! One that shows a second token is a proxy's. Each of its requests then counts against its own token.
 //!
 //! Streams that hyper refuses by itself never become requests, yet they enlarge its tables. So streams
 //! are also counted on the wire. So are trailers, which hyper keeps even if nobody will read them.
 //!
 //! A request without room closes its connection. Even a refusal would hold memory until it is read.
+//! But a proxy's connection has the requests of others, so such connections share room for refusals.
 
 use std::sync::Arc;
 
@@ -37,9 +39,23 @@ struct State {
     /// The most streams that there may have been at once.
     peak: usize,
     bytes: usize,
-    token: Token,
+    owner: Owner,
     charge: Charge,
     limit: usize,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Owner {
+    #[default]
+    Stranger,
+    One(Token),
+    Proxy,
+}
+
+impl Owner {
+    fn token(self) -> Token {
+        if let Self::One(token) = self { token } else { None }
+    }
 }
 
 impl State {
@@ -64,23 +80,35 @@ impl State {
 impl OpenRequests {
     pub(super) fn of_stranger(port: &Port) -> Self {
         let (charge, limit) = (port.stranger_bytes.charge(0), TUNING.http.stranger_bytes);
-        let (count, trailers, frames, peak, bytes, token) = Default::default();
-        let state = State { count, trailers, frames, peak, bytes, token, charge, limit };
+        let (count, trailers, frames, peak, bytes, owner) = Default::default();
+        let state = State { count, trailers, frames, peak, bytes, owner, charge, limit };
         Self(Arc::new(Mutex::new(state)))
     }
 
-    pub(super) fn assign_to(&self, token: Token, port: &Port) {
+    /// Notes a request's token. Returns whether the connection now counts against another share.
+    pub(super) fn show(&self, token: Token, port: &Port) -> bool {
         let mut state = self.0.lock();
-        (state.token, state.limit) = (token, TUNING.http.request_bytes);
-        state.charge = port.request_bytes.of(token).charge(state.counted_bytes());
+        state.owner = match state.owner {
+            Owner::Stranger => Owner::One(token),
+            Owner::One(first) if first != token => Owner::Proxy,
+            Owner::One(_) | Owner::Proxy => return false,
+        };
+        state.limit = TUNING.http.request_bytes;
+        state.charge = port.request_bytes.of(state.owner.token()).charge(state.counted_bytes());
+        true
     }
 
     pub(super) fn token(&self) -> Token {
-        self.0.lock().token
+        self.0.lock().owner.token()
     }
 
     /// Returns `None` if there is no room.
-    pub(super) fn open<B>(&self, request: &Request<B>) -> Option<OpenRequest> {
+    pub(super) fn open<B>(
+        &self,
+        request: &Request<B>,
+        token: Token,
+        port: &Port,
+    ) -> Option<OpenRequest> {
         let (uri, headers) = (request.uri(), request.headers());
         let line = [
             uri.authority().map(|it| it.as_str()),
@@ -93,15 +121,22 @@ impl OpenRequests {
             + header_bytes.sum::<usize>()
             + headers.len() * HEADER_BYTES;
 
-        let open = Arc::new(Entry { all: self.clone(), bytes });
         let mut state = self.0.lock();
+        let mut open = Entry { all: self.clone(), bytes, _of_token: None, has_room: true };
+        if state.owner == Owner::Proxy && token.is_some() {
+            let share = port.request_bytes.of(token);
+            open.has_room = share.may_grow(0, state.limit);
+            if open.has_room {
+                (open.bytes, open._of_token) = (0, Some(share.charge(bytes)));
+            }
+        }
         state.count += 1;
         state.peak = state.peak.max(state.count);
-        state.bytes += bytes;
+        state.bytes += open.bytes;
         state.frames.unserved = state.frames.unserved.saturating_sub(1);
         let fits = state.grow();
         drop(state);
-        fits.then_some(OpenRequest { _entry: open })
+        fits.then_some(OpenRequest(Arc::new(open)))
     }
 
     /// Must be given all that the connection reads.
@@ -171,13 +206,21 @@ impl Frames {
 
 /// Keeps a request charged, until the last clone is dropped.
 #[derive(Clone)]
-pub(crate) struct OpenRequest {
-    _entry: Arc<Entry>,
+pub(crate) struct OpenRequest(Arc<Entry>);
+
+impl OpenRequest {
+    /// If not, it must be refused at once.
+    pub(super) fn has_room(&self) -> bool {
+        self.0.has_room
+    }
 }
 
 struct Entry {
     all: OpenRequests,
+    /// What its connection is charged for it.
     bytes: usize,
+    _of_token: Option<Charge>,
+    has_room: bool,
 }
 
 impl Drop for Entry {
@@ -203,12 +246,12 @@ mod tests {
         requests.see(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
         let open = Vec::from_iter((0..1000).map(|n| {
             requests.see(&headers(n));
-            requests.open(&Request::new(())).unwrap()
+            requests.open(&Request::new(()), None, &port).unwrap()
         }));
         assert!(requests.settle());
         (0..1000).for_each(|n| requests.see(&headers(n)));
         requests.settle();
-        assert!(requests.open(&Request::new(())).is_none());
+        assert!(requests.open(&Request::new(()), None, &port).is_none());
         drop(open);
         assert!(port.stranger_bytes.used() < 1000 * SLOT_BYTES);
     }

@@ -7,7 +7,6 @@ use hyper::header::HeaderName;
 use hyper::http::request::Parts;
 
 use super::Frontend;
-use super::access::token;
 use super::routes::decode;
 use crate::caller::Caller;
 use crate::outcome::Refusal;
@@ -43,7 +42,6 @@ impl Frontend {
     pub(super) async fn unquoted<'a>(
         &self,
         caller: &Caller,
-        head: &Parts,
         id: &'a str,
     ) -> Result<Cow<'a, str>, Refusal> {
         let Some(Ok(bare)) = id.starts_with('"').then(|| serde_json::from_str::<String>(id)) else {
@@ -52,7 +50,7 @@ impl Frontend {
         if check_id(id).and(caller.check_id(id)).is_err() {
             return Ok(bare.into());
         }
-        match Box::pin(self.lookup(token(&head.headers), id)).await?.0 {
+        match Box::pin(self.lookup(caller, id)).await?.0 {
             StatusCode::NOT_FOUND => Ok(bare.into()),
             StatusCode::OK | StatusCode::CONFLICT => Ok(id.into()),
             _ => Err(Refusal::UNAVAILABLE),

@@ -13,7 +13,7 @@ use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
-use super::access::{Access, Permission, token};
+use super::access::{Access, Permission};
 use super::batcher::Reply;
 use super::open_requests::OpenRequest;
 use super::request_id::{self, IDEMPOTENCY_KEY, UNREADABLE_ID};
@@ -166,6 +166,7 @@ impl Handler for Frontend {
             Ok(Route::Lookup(segment)) => request_id::of_lookup(&head, segment),
             _ => None,
         };
+        let route = if open.has_room() { route } else { Err(Refusal::OVERLOADED) };
         let refusal = match self.attempt(caller, route, &head, id.as_deref(), &mut body).await {
             Ok(response) => return response,
             Err(refusal) => refusal,
@@ -218,17 +219,23 @@ impl Frontend {
                 reply(Box::pin(self.call(caller, id()?, head, true, &path, body)).await?)
             }
             Route::Batch => Box::pin(self.batch(caller, head, body)).await?,
-            Route::Lookup(_) => {
+            Route::Lookup(segment) => {
                 caller.check_lookups()?;
-                let id = self.unquoted(caller, head, id()?).await?;
+                // A query has the ID as a batch does, and a path as the header does.
+                let id = match segment {
+                    Some(_) => self.unquoted(caller, id()?).await?,
+                    None => id()?.into(),
+                };
                 caller.check_id(&id)?;
-                reply(self.lookup(token(&head.headers), &id).await?)
+                reply(self.lookup(caller, &id).await?)
             }
             Route::Events(topic) => {
                 let topic = decode("the topic", topic)?;
                 caller.check_topic(&topic)?;
                 let marks_its_end = head.version >= Version::HTTP_11;
-                let lines = Box::pin(self.events.stream(&topic, query, marks_its_end)).await?;
+                let lines =
+                    Box::pin(self.events.stream(caller.token, &topic, query, marks_its_end))
+                        .await?;
                 let is_allowed = self.access.keeps_allowing(head, topic.into_owned());
                 let frames = lines.map(move |lines| match is_allowed() {
                     true => lines.map(Frame::data),
@@ -239,7 +246,11 @@ impl Frontend {
             Route::Topic(topic) => {
                 let topic = decode("the topic", topic)?;
                 caller.check_topic(&topic)?;
-                whole(StatusCode::OK, JSON, Box::pin(self.events.describe(&topic, query)).await?)
+                whole(
+                    StatusCode::OK,
+                    JSON,
+                    Box::pin(self.events.describe(caller.token, &topic, query)).await?,
+                )
             }
             Route::Types => whole(StatusCode::OK, JSON, self.browser.types()),
             Route::Entities(entity) => {
@@ -299,7 +310,7 @@ impl Frontend {
         let entity = &decode("the entity type", entity)?;
         let key = &decode("the key", key)?;
         let function = &decode("the function", function)?;
-        let id = &*if is_read { id.into() } else { self.unquoted(caller, head, id).await? };
+        let id = &*if is_read { id.into() } else { self.unquoted(caller, id).await? };
         let body =
             body::receive(head, body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
         let caller = &self.access.check_again(head, caller)?;
@@ -307,7 +318,7 @@ impl Frontend {
 
         let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
-        let reply = batcher.submit_call(token(&head.headers), |calls| {
+        let reply = batcher.submit_call(caller.token, |calls| {
             let parent = &parent(head);
             let call =
                 Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
@@ -317,10 +328,10 @@ impl Frontend {
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }
 
-    pub(super) async fn lookup(&self, token: Token, id: &str) -> Result<Reply, Refusal> {
+    pub(super) async fn lookup(&self, caller: &Caller, id: &str) -> Result<Reply, Refusal> {
         check_id(id)?;
-        let reply = self.batcher.submit_call(token, |calls| {
-            calls.push_lookup(id);
+        let reply = self.batcher.submit_call(caller.token, |calls| {
+            calls.push_lookup(id, caller.client());
             Ok(())
         })?;
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
@@ -330,7 +341,11 @@ impl Frontend {
     /// commit.
     async fn is_ready(&self) -> bool {
         if !self.backpressure.answered_within(TUNING.http.ready_after_reply) {
-            let _ = timeout(TUNING.http.ready_probe_timeout, self.lookup(None, &make_id())).await;
+            let _ = timeout(
+                TUNING.http.ready_probe_timeout,
+                self.lookup(&Caller::default(), &make_id()),
+            )
+            .await;
         }
         self.backpressure.answered_within(TUNING.http.ready_after_reply)
             && self.has_seen_version.load(Ordering::Relaxed)

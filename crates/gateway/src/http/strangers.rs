@@ -2,7 +2,8 @@
 //!
 //! hyper keeps up to 400 KB of unfinished headers for each connection. Strangers share a small budget
 //! for that, and are not read while it is used up. On a full port they also give up their places,
-//! oldest first, so a flood of them cannot keep a client waiting in the listen backlog.
+//! oldest first, so a flood of them cannot keep a client waiting in the listen backlog. So do the
+//! connections that a token has beyond its share of the port, which are served until then.
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
@@ -19,13 +20,13 @@ use tokio::time::Instant;
 
 use super::Port;
 use super::open_requests::OpenRequests;
-use crate::backpressure::Charge;
+use crate::backpressure::{Charge, Token};
 use crate::tuning::TUNING;
 
 /// hyper holds no more than this, however long a body that is being discarded.
 const BUFFER_BYTES: usize = 512 << 10;
 
-/// The strangers of one port.
+/// The connections of one port that have no place of their own.
 #[derive(Default)]
 pub(super) struct Strangers {
     next_number: AtomicU64,
@@ -58,6 +59,16 @@ impl Strangers {
 pub(super) struct Visitor {
     /// `None` once it has shown a token.
     stranger: Arc<Mutex<Option<Stranger>>>,
+    place: Arc<Mutex<Place>>,
+}
+
+/// A connection's place on its port. It can lose that until the place is charged to a token.
+struct Place {
+    port: Arc<Port>,
+    number: u64,
+    /// How many connections the port takes.
+    most: usize,
+    charge: Option<Charge>,
 }
 
 struct Stranger {
@@ -66,11 +77,9 @@ struct Stranger {
     /// The most that this has been, since a buffer does not shrink.
     peak: usize,
     charge: Charge,
-    port: Arc<Port>,
-    number: u64,
 }
 
-impl Drop for Stranger {
+impl Drop for Place {
     fn drop(&mut self) {
         self.port.strangers.by_number.lock().remove(&self.number);
     }
@@ -78,24 +87,28 @@ impl Drop for Stranger {
 
 impl Visitor {
     /// The receiver gets a message if the connection must give up its place.
-    pub(super) fn new(port: Arc<Port>) -> (Self, oneshot::Receiver<()>) {
+    pub(super) fn new(port: Arc<Port>, most: usize) -> (Self, oneshot::Receiver<()>) {
         let (dismiss, dismissed) = oneshot::channel();
         let number = port.strangers.next_number.fetch_add(1, Ordering::Relaxed);
         port.strangers.by_number.lock().insert(number, (Instant::now(), dismiss));
         let charge = port.stranger_bytes.charge(0);
-        let stranger = Stranger { read: 0, peak: 0, charge, port, number };
-        (Self { stranger: Arc::new(Mutex::new(Some(stranger))) }, dismissed)
+        let stranger = Stranger { read: 0, peak: 0, charge };
+        let place = Arc::new(Mutex::new(Place { port, number, most, charge: None }));
+        (Self { stranger: Arc::new(Mutex::new(Some(stranger))), place }, dismissed)
     }
 
-    /// Returns whether this is its first request with a token.
-    pub(super) fn begin_request(&self, has_no_token: impl Fn() -> bool) -> bool {
+    /// `token` is `None` for a stranger's request.
+    pub(super) fn begin_request(&self, token: Option<Token>) {
         let mut stranger = self.stranger.lock();
-        match &mut *stranger {
-            Some(stranger) if has_no_token() => {
-                stranger.read = 0;
-                false
-            }
-            _ => stranger.take().is_some(),
+        let Some(token) = token else { return stranger.iter_mut().for_each(|it| it.read = 0) };
+        *stranger = None;
+        let Place { port, number, most, charge } = &mut *self.place.lock();
+        if charge.is_none()
+            && let share = port.places.of(token)
+            && share.may_grow(0, *most)
+        {
+            *charge = Some(share.charge(1));
+            port.strangers.by_number.lock().remove(number);
         }
     }
 
@@ -127,7 +140,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         let Some(stranger) = &mut *stranger else { return read().0 };
         let uncounted = TUNING.http.uncounted_stranger_bytes;
         if stranger.read >= uncounted
-            && stranger.port.stranger_bytes.used() >= TUNING.http.stranger_bytes
+            && stranger.charge.budget().used() >= TUNING.http.stranger_bytes
         {
             // The connection is polled again at its next check.
             return Poll::Pending;
@@ -172,6 +185,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
 
 #[cfg(test)]
 mod tests {
+    use epochwright_link::{Insecure, SecurityArgs, Tokens};
     use hyper::Request;
     use hyper::body::Incoming;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -197,7 +211,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let socket = listener.accept().await.unwrap().0.into_std().unwrap();
-        let (visitor, _) = Visitor::new(port.clone());
+        let (visitor, _) = Visitor::new(port.clone(), 256);
         tokio::spawn(serve_connection(socket, Arc::new(Access::default()), port.clone(), visitor));
         client
     }
@@ -211,17 +225,17 @@ mod tests {
         socket.read(&mut [0; 1000]).await.is_ok_and(|bytes| bytes > 0)
     }
 
-    async fn port_for(most: usize) -> std::net::SocketAddr {
+    async fn port_for(most: usize, access: Access) -> std::net::SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let threads = [(Handle::current(), Arc::new(Access::default()))];
+        let threads = [(Handle::current(), Arc::new(access))];
         tokio::spawn(async move { accept_at_most(most, listener, &threads).await });
         address
     }
 
     #[tokio::test]
     async fn a_full_port_closes_only_the_connections_of_strangers() {
-        let address = port_for(2).await;
+        let address = port_for(2, Access::default()).await;
         let connect = async || TcpStream::connect(address).await.unwrap();
         let mut known = connect().await;
         ask(&mut known, 1).await;
@@ -235,10 +249,30 @@ mod tests {
         assert!(is_answered(&mut known).await);
     }
 
+    #[tokio::test]
+    async fn one_tokens_connections_leave_places_for_those_of_another() {
+        let security = SecurityArgs { credentials: None, insecure: Insecure { insecure: false } };
+        let tokens = Tokens { call: Some("heavy".into()), admin: Some("light".into()) };
+        let access = Access::new("127.0.0.1:1".parse().unwrap(), &security, &tokens).unwrap();
+        let (address, mut open) = (port_for(20, access).await, Vec::new());
+        for token in [&["heavy"; 20][..], &["light"], &["heavy"; 10]].concat() {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            let request = format!("GET / HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n");
+            socket.write_all(request.as_bytes()).await.unwrap();
+            let answered = timeout(TUNING.http.idle_timeout / 2, is_answered(&mut socket)).await;
+            assert_eq!(answered, Ok(true), "{token}");
+            open.push(socket);
+        }
+        for kept in (0..16).chain([20]) {
+            ask(&mut open[kept], 1).await;
+            assert!(is_answered(&mut open[kept]).await, "{kept}");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_slow_newcomer_among_many_clients_gets_time_for_its_handshake() {
         let port = Arc::new(Port::default());
-        let (_newcomer, mut dismissed) = Visitor::new(port.clone());
+        let (_newcomer, mut dismissed) = Visitor::new(port.clone(), 256);
         for (milliseconds, is_dismissed) in [(1500, false), (1000, true)] {
             tokio::time::advance(Duration::from_millis(milliseconds)).await;
             port.strangers.dismiss_oldest(256);
@@ -249,7 +283,7 @@ mod tests {
     /// The flood is six times what the port takes.
     #[tokio::test]
     async fn a_flood_of_silent_connections_does_not_keep_a_client_waiting() {
-        let (address, mut flood) = (port_for(16).await, Vec::new());
+        let (address, mut flood) = (port_for(16, Access::default()).await, Vec::new());
         for _ in 0..96 {
             flood.push(TcpStream::connect(address).await.unwrap());
         }

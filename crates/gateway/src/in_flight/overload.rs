@@ -198,7 +198,8 @@ impl InFlight {
             return;
         }
         for late in self.pending.values().filter(|it| now - it.entered > OVERLOAD.hopeless_wait) {
-            if let Some((_, Flows { entity, function })) = late.submission.calls.flows().next() {
+            if let Some((_, Flows { entity, function, .. })) = late.submission.calls.flows().next()
+            {
                 let flow = if late.flow == entity { entity } else { function };
                 self.rates.close(flow, now);
             }

@@ -137,11 +137,16 @@ pub(crate) struct CallTimer {
 }
 
 impl CallTimer {
-    pub(crate) fn record_timing(&mut self, timing: &Timing<Instant>, now: Instant) {
+    pub(crate) fn record_timing(
+        &mut self,
+        timing: &Timing<Instant>,
+        next_number: u64,
+        now: Instant,
+    ) {
         match *timing {
             Timing::Taken { epoch, at, ref records } => {
                 for &(ticket, read) in records {
-                    let (record, _) = crate::in_flight::split_ticket(ticket);
+                    let (record, _) = crate::in_flight::split_ticket(ticket, next_number);
                     self.taken.entry(record).or_insert(Taken { epoch, read, at });
                 }
             }

@@ -18,7 +18,7 @@ fn stages(appended: u64, heard: &[Timing<u64>], steps: &[u64]) -> String {
     let mut submission = SubmissionTimes::new(at(0), at(1));
     submission.sent(RECORD, at(3));
     submission.appended(at(appended));
-    heard.iter().for_each(|timing| timer.record_timing(&timing.clone().map(at), at(95)));
+    heard.iter().for_each(|timing| timer.record_timing(&timing.clone().map(at), 1 << 20, at(95)));
     let steps = steps.iter().copied().map(at).collect();
     let epoch = EpochTimes { epoch: 9, began: at(40), steps, applied: at(70), confirmed: at(90) };
     (0..2).for_each(|_| timer.answered(RECORD + 1, &mut submission, &epoch));

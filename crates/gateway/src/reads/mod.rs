@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use epochwright_cluster::overload::Client;
 use epochwright_cluster::{ControlLog, Member, ReadBatch, ViewNumber};
 use epochwright_engine::{Answer, Application, BatchWriter, GatewayId, Reply, Router};
 use epochwright_link::Links;
@@ -134,7 +135,8 @@ impl InFlightReads {
         if usable.is_empty() {
             return;
         }
-        let mut records: Vec<Option<BatchWriter>> = links.iter().map(|_| None).collect();
+        // Clients take turns at a worker, a batch at a time.
+        let mut records = BTreeMap::<(usize, Client), Option<BatchWriter>>::new();
         let send = |to: usize, record: BatchWriter| {
             links[to].send(ReadBatch::encode(*view, record.finish()))
         };
@@ -149,15 +151,15 @@ impl InFlightReads {
                 let to = if links[owner].is_usable() { owner } else { other };
                 // The read's ID is only a label for the client, so it is not sent.
                 request.id = "";
-                records[to].get_or_insert_with(|| BatchWriter::new(self.gateway)).push(&request);
-                if let Some(full) =
-                    records[to].take_if(|it| it.bytes() >= TUNING.links.read_batch_bytes)
+                let record = records.entry((to, Client::of_ticket(request.ticket))).or_default();
+                record.get_or_insert_with(|| BatchWriter::new(self.gateway)).push(&request);
+                if let Some(full) = record.take_if(|it| it.bytes() >= TUNING.links.read_batch_bytes)
                 {
                     send(to, full);
                 }
             }
         }
-        for (to, record) in records.into_iter().enumerate() {
+        for ((to, _), record) in records {
             record.into_iter().for_each(|record| send(to, record));
         }
     }
@@ -182,7 +184,7 @@ impl InFlightReads {
     }
 
     fn answer(&mut self, Reply { ticket, answer }: Reply<'_>, now: Instant) {
-        let (number, index) = split_ticket(ticket);
+        let (number, index) = split_ticket(ticket, self.next_number);
         let Some(pending) = self.pending.get_mut(&number) else { return };
         if answer == Answer::SendAgain {
             pending.is_due = true;

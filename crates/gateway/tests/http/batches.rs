@@ -29,7 +29,9 @@ async fn a_body_in_another_encoding_works_or_is_refused_by_its_name() {
         assert_eq!(client.call(id, "echo/k/say", body).await.summary(), "200 committed");
     }
 
-    let cases: [(&[u8], &[u8], &str); 4] = [
+    let cases: [(&[u8], &[u8], &str); 6] = [
+        (b"identity", b"{\0}\0", "UTF-16"),
+        (b"identity", b"\0{\0}", "UTF-16"),
         (b"gzip", b"\x1f\x8b\x08\n", "gzip"),
         (b"identity", b"\x1f\x8b\x08\n", "gzip"),
         (b"zstd", b"\x28\xb5\x2f\xfd", "zstd"),

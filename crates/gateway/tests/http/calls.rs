@@ -56,6 +56,19 @@ async fn quotes_are_not_part_of_an_id_unless_it_was_stored_with_them() {
 }
 
 #[tokio::test]
+async fn a_lookup_by_query_is_about_the_id_that_a_batch_would_use() {
+    let client = Client::new(Cluster::start().await.1);
+    client.call("17", "echo/k/say", "").await;
+    for id in ["%2217%22", "%22until:5:x%22"] {
+        let found = client.get(&format!("/v1/requests?id={id}")).await;
+        assert_eq!(found.summary(), "404 rejected not_found", "{id}");
+    }
+    let line = json!({"id": "\"17\"", "entity": "echo", "key": "other", "function": "say"});
+    let stored = client.send("POST", "/v1/batch", &[], line.to_string()).await.json();
+    assert_eq!(client.get("/v1/requests?id=%2217%22").await.json(), stored);
+}
+
+#[tokio::test]
 async fn a_lookup_takes_its_id_from_the_query_and_refuses_a_decoded_path() {
     let client = Client::new(Cluster::start().await.1);
     let first = client.call("gid://a/../b c+&", "echo/k/say", "").await;

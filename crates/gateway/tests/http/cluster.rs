@@ -189,6 +189,13 @@ impl State {
         self.first_event = first;
     }
 
+    /// As a purge does, once the topic has all events from before `epoch`.
+    pub(crate) fn fence_events(&mut self, epoch: u64) {
+        let mut record = self.decided.topics().get("tickets").unwrap().clone();
+        record.fence(epoch, vec![self.events.len() as Offset]);
+        self.topic_changes = vec![self.decided.topics().change("tickets", Some(record))];
+    }
+
     /// Breaks the worker's connection to the gateway.
     pub(crate) fn hang_up(&mut self) {
         self.gateway = None;

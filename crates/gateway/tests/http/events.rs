@@ -349,3 +349,16 @@ async fn events_that_vanish_without_a_record_are_an_error_for_whoever_would_miss
     cluster.change(|state| (state.first_event, state.incarnation) = (0, 1));
     assert_refused().await;
 }
+
+#[tokio::test]
+async fn purged_events_are_not_served_although_a_late_append_repeats_them() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..3);
+    drop_events(&cluster, client, 2).await;
+    cluster.change(|state| state.fence_events(2));
+    publish(&cluster, 0..3);
+    let later = r#"{"position":[2,0],"index":0,"entity":"a","key":"k","value":7}"#;
+    cluster.change(|state| state.events.push(later.into()));
+    assert_eq!(values(client, ALL).await, [2, 7]);
+}

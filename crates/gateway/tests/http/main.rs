@@ -9,4 +9,5 @@ mod cluster;
 mod events;
 mod faults;
 mod throttling;
+mod tokens;
 mod unread;

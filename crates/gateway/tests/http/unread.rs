@@ -178,7 +178,7 @@ async fn strangers_can_leave_only_so_many_responses_unread() {
     assert_eq!(Client::new(gateway).get("/healthz").await.status, 200);
 }
 
-fn heavy_and_light() -> Access {
+pub(crate) fn heavy_and_light() -> Access {
     let security = SecurityArgs { credentials: None, insecure: Insecure { insecure: false } };
     let tokens = Tokens { call: Some("heavy".into()), admin: Some("light".into()) };
     Access::new("127.0.0.1:1".parse().unwrap(), &security, &tokens).unwrap()
@@ -388,5 +388,23 @@ async fn a_few_very_slow_readers_get_more_time_but_not_for_ever() {
         }
         tokio::time::resume();
         eventually(async || client.metric("event_readers").await == readers).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_without_room_closes_no_connection_that_it_shares_with_others() {
+    let _no_deadline_helps = hold_clock();
+    let gateway = gateway_without_log(heavy_and_light()).await;
+    let [heavy, light] = ["Bearer heavy", "Bearer light"].map(|it| vec![("authorization", it)]);
+    let swollen = [&heavy[..], &[("a", ""); 300]].concat();
+    let mut proxy = Vec::new();
+    // 5,600 such requests take more than a token's share.
+    for _ in 0..8 {
+        let mut connection = Deaf::connect(gateway).await;
+        for headers in [&heavy, &light].into_iter().chain([&swollen; 700]).chain([&light]) {
+            connection.ask("GET", "/healthz", headers).await;
+        }
+        assert!(connection.hears(HEADERS, 703).await);
+        proxy.push(connection);
     }
 }

@@ -3,13 +3,14 @@
 mod hot_keys;
 mod model;
 mod overload;
+mod tokens;
 
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::Cut;
-use epochwright_cluster::overload::Flows;
+use epochwright_cluster::overload::{Client, Flows};
 use epochwright_engine::{
     Answer, Application, Batch, Function, FunctionId, GatewayId, Invocation, Json, Position, Reply,
     Scope, Stop,
@@ -90,25 +91,26 @@ fn submit_at(
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> usize {
-    submit_attempt(calls, false, in_flight, count, to, now)
+    submit_attempt(calls, (Client(0), false), in_flight, count, to, now)
 }
 
 fn submit_attempt(
     (key, function, bytes): (fn() -> Key, u16, usize),
-    is_retry: bool,
+    (client, is_retry): (Client, bool),
     in_flight: &mut InFlight,
     count: usize,
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> usize {
-    let unread = in_flight.backpressure.unread_bytes.of(None);
-    let Ok(mut admitted) = in_flight.backpressure.admit(count, &unread) else { return 0 };
+    let token = (client.0 > 0).then_some([client.0 as u8; 32]);
+    let account = in_flight.backpressure.account(token);
+    let Ok(mut admitted) = in_flight.backpressure.admit(count, &account) else { return 0 };
     let name = &in_flight.application.functions()[usize::from(function)].name;
     let mut calls = Calls::default();
     for _ in 0..count {
         let key = key().to_le_bytes().map(|byte| byte & 0x7f);
         let key = str::from_utf8(&key).unwrap();
-        let flows = Flows::of("e", key, name);
+        let flows = Flows::of("e", key, name).of_client(client);
         let mut gate = in_flight.backpressure.throttle.gate();
         gate.has_retries = is_retry;
         if gate.allows(flows, now) {
@@ -119,8 +121,8 @@ fn submit_attempt(
             calls.push("i", key, flows, arguments).unwrap();
         }
     }
-    let (client, taken) = (ReplyWriter::new(to.clone(), &unread), calls.len());
-    in_flight.submit(Submission::new(calls, client, &mut admitted, &in_flight.backpressure), now);
+    let (client, taken) = (ReplyWriter::new(to.clone(), &account.unread), calls.len());
+    in_flight.submit(Submission::new(calls, client, &mut admitted, &account), now);
     taken
 }
 

@@ -41,6 +41,10 @@ pub(super) struct Cluster {
     pub(super) marks_retries: bool,
     /// All clients use the first gateway, and are otherwise treated as if each had its own.
     pub(super) shares_gateway: bool,
+    /// Each gateway's clients have a token of their own.
+    pub(super) has_tokens: bool,
+    /// At each of these times, a worker stalls for so long within its next run of the usual function.
+    pub(super) stalls: VecDeque<(usize, usize)>,
 }
 
 impl Cluster {
@@ -59,6 +63,8 @@ impl Cluster {
             retry_after: None,
             marks_retries: false,
             shares_gateway: false,
+            has_tokens: false,
+            stalls: VecDeque::new(),
         }
     }
 }
@@ -159,11 +165,13 @@ impl State {
         let Cluster { capacity, empty_epoch, contention, least_runs, first_cost, .. } =
             self.cluster;
         let capacity = capacity / if self.cluster.slow.contains(&time) { 2 } else { 1 };
+        let stall = self.cluster.stalls.pop_front_if(|it| it.0 <= time && runs[0] > 0);
         let work = |calls: f64| millis(1).mul_f64(calls / capacity as f64);
         let conflicts = 1.0 + f64::from(runs[0] + runs[1]) / contention;
         let costs = [(0, 1.0), (1, first_cost.unwrap_or(1.0))].map(|(function, cost)| {
             let runs = runs[usize::from(function)];
-            let time = work(f64::from(runs) * cost * conflicts);
+            let stall = stall.filter(|_| function == 0).map_or(0, |(_, length)| length);
+            let time = work(f64::from(runs) * cost * conflicts) + millis(stall);
             let bytes = u64::from(runs) * u64::from(function) * self.cluster.first_bytes as u64;
             (
                 FunctionId(function),
@@ -254,7 +262,9 @@ impl Run {
                 for (count, is_retry) in batches(marked, true).chain(batches(load, false)) {
                     let bytes = usize::from(function) * state.cluster.first_bytes;
                     let calls = (keys[gateway], function, bytes);
-                    let taken = submit_attempt(calls, is_retry, in_flight, count, &sender, now);
+                    let client = Client(u16::from(state.cluster.has_tokens) * (1 + gateway as u16));
+                    let taken =
+                        submit_attempt(calls, (client, is_retry), in_flight, count, &sender, now);
                     seen.refused_at[gateway] += count - taken;
                 }
                 waiting.push((gateway, time, chunks));

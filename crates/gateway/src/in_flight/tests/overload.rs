@@ -343,3 +343,22 @@ fn the_credit_that_large_calls_have_used_holds_back_no_small_call() {
     submit(&mut in_flight, 10, &client, now);
     assert!(in_flight.next_record(now).is_some());
 }
+
+#[test]
+fn a_stall_within_a_quiet_functions_run_gets_none_of_its_calls_shed_beside_a_flood() {
+    let mut refused = Vec::new();
+    for (flood, stall, batch) in
+        [(5, 80, 1), (5, 300, 1), (10, 300, 1), (5, 300, 10), (10, 600, 10)]
+    {
+        let stalls = (2..7).map(|second| (second * 1000, stall)).collect();
+        let cluster =
+            Cluster { first_cost: Some(50.0), stalls, shares_gateway: true, ..Cluster::new(100) };
+        let load = |time| {
+            [flood * usize::from(time >= 500), batch * usize::from(time % (10 * batch) == 0)]
+        };
+        let run = Run::through([any_key; 2], cluster, 8000, 0..0, load);
+        assert!(run.total(0..8000, |seen| seen.refused_at[0]) > 0);
+        refused.push(run.total(0..8000, |seen| seen.refused_at[1] + seen.timed_out));
+    }
+    assert_eq!(refused, [0; 5]);
+}
