@@ -29,6 +29,11 @@ impl GatewayArgs {
         epochwright_link::client_token(self.token_file.as_deref())
     }
 
+    /// Whether `--dir` names a folder in which no cluster runs now.
+    pub fn is_stopped(&self) -> bool {
+        self.dir.as_deref().is_some_and(|dir| dir.is_dir() && Manifest::running(dir).is_err())
+    }
+
     /// A client that retries each request for `timeout`. It must be made inside a tokio runtime.
     pub fn client(&self, timeout: Duration) -> anyhow::Result<Client> {
         let (gateways, ca) = match &self.dir {

@@ -48,6 +48,8 @@ pub enum LauncherRequest {
         dir: PathBuf,
         /// Where the S3 gateways will listen.
         gateways: Vec<SocketAddr>,
+        /// The file with the store's keys, if it needs authentication.
+        key_file: Option<PathBuf>,
     },
     /// Are all Kafka nodes voters, and does each have every record?
     IsLogComplete {
@@ -62,6 +64,8 @@ pub enum LauncherRequest {
         dir: PathBuf,
         /// Where Ceph's monitors listen.
         monitors: Vec<SocketAddr>,
+        /// The file with the store's keys, if it needs authentication.
+        key_file: Option<PathBuf>,
     },
 }
 
@@ -114,9 +118,14 @@ impl Launcher {
         tools: Option<String>,
         dir: &Path,
         gateways: &[SocketAddr],
+        key_file: Option<PathBuf>,
     ) -> anyhow::Result<Prepared> {
-        let request =
-            LauncherRequest::Prepare { tools, dir: dir.into(), gateways: gateways.into() };
+        let request = LauncherRequest::Prepare {
+            tools,
+            dir: dir.into(),
+            gateways: gateways.into(),
+            key_file,
+        };
         let launcher = &self.0.path;
         let output = self.command(&request).stderr(Stdio::inherit()).output();
         let output = output.with_context(|| format!("cannot run the launcher {launcher}"))?;

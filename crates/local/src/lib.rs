@@ -19,6 +19,7 @@
 
 mod autoscaler;
 mod builds;
+pub mod drain_command;
 pub mod folder;
 mod gateway_args;
 mod interrupt;

@@ -15,6 +15,8 @@ pub(crate) struct Security {
     pub ca: Option<PathBuf>,
     pub status_client: StatusClient,
     pub links: Links,
+    /// The file with the keys of the launcher's store, if it has any.
+    pub store_key: Option<PathBuf>,
     insecure: Vec<String>,
     credentials: Vec<String>,
     tokens: Vec<String>,
@@ -49,10 +51,23 @@ impl Security {
             status_client: StatusClient::new(ca.as_deref(), secrets.strongest())?,
             ca,
             links: args.links()?,
+            store_key: None,
             insecure: Vec::from_iter(args.insecure.insecure.then(|| "--insecure".to_owned())),
             credentials: folder.iter().flat_map(|folder| naming("--credentials", folder)).collect(),
             tokens,
         })
+    }
+
+    /// Gives the launcher's store keys of its own if the cluster has credentials, and returns their file.
+    pub(crate) fn protect_store(&mut self, dir: &Path) -> anyhow::Result<Option<PathBuf>> {
+        if self.ca.is_some() {
+            let file = self.store_key.insert(dir.join("secrets").join("store.key"));
+            if !file.try_exists()? {
+                let [a, b]: [u128; 2] = rand::random();
+                write_secret(file, &format!("{a:032x}{b:032x}"))?;
+            }
+        }
+        Ok(self.store_key.clone())
     }
 
     pub(crate) fn url(&self, address: &str) -> String {
@@ -62,7 +77,11 @@ impl Security {
     /// The options for a node that runs `subcommand`.
     pub(crate) fn options(&self, subcommand: &str) -> Vec<String> {
         match subcommand {
-            "kafka" | "ceph" => self.insecure.clone(),
+            "kafka" => self.insecure.clone(),
+            "ceph" => {
+                let key = self.store_key.iter().flat_map(|file| naming("--key-file", file));
+                self.insecure.iter().cloned().chain(key).collect()
+            }
             "log" | "coordinator" => [&self.insecure[..], &self.credentials].concat(),
             "runner" => {
                 // It is a client, with the strongest token, which comes last.

@@ -13,6 +13,7 @@ use epochwright_link::{SecurityArgs, TokenArgs};
 use tracing::{info, warn};
 
 use crate::autoscaler::{Autoscaler, WorkerRange};
+use crate::drain_command::DrainCommand;
 use crate::folder::{self, Folder, LogPorts};
 use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
@@ -231,22 +232,45 @@ fn run_once(
             keep_running(&mut supervisor, worker_manager, manifest, dir, restart, interrupt);
             supervisor.stop_runners();
         }
-        // A recovery is of no use until it has reached a checkpoint, however long that takes.
-        while !live_worker(&supervisor).is_some_and(|worker| drain(&worker)) {
-            if purpose != Purpose::Recover || interrupt.comes_within(TUNING.supervisor.tick) {
-                warn!(
-                    "stopping without a last checkpoint; the next start will recover as from a crash"
-                );
-                break;
-            }
-            supervisor.poll(true);
-            if let Some(report) = supervisor.failing() {
-                bail!(report);
-            }
+        let is_drained = match purpose {
+            Purpose::Serve { .. } => live_worker(&supervisor).is_some_and(|worker| drain(&worker)),
+            Purpose::Recover => drain_recovery(&program, &mut supervisor, interrupt)?,
+        };
+        if !is_drained {
+            warn!(
+                "stopping without a last checkpoint; the next start will recover as from a crash"
+            );
         }
     }
     info!("stopping");
     Ok(Manifest::withdraw(dir)?)
+}
+
+/// A recovery is of no use until it has reached a checkpoint, however long that takes. Returns false if
+/// interrupted first.
+fn drain_recovery(
+    program: &Program,
+    supervisor: &mut Supervisor,
+    interrupt: &Interrupt,
+) -> anyhow::Result<bool> {
+    let mut command = None::<DrainCommand>;
+    loop {
+        match command.as_mut().map_or(Ok(Some(false)), DrainCommand::outcome)? {
+            Some(true) => return Ok(true),
+            Some(false) => {
+                let start = |worker| DrainCommand::start(program, &worker);
+                command = live_worker(supervisor).map(start).transpose()?;
+            }
+            None => {}
+        }
+        if interrupt.comes_within(TUNING.supervisor.tick) {
+            return Ok(false);
+        }
+        supervisor.poll(true);
+        if let Some(report) = supervisor.failing() {
+            bail!(report);
+        }
+    }
 }
 
 fn live_worker(supervisor: &Supervisor) -> Option<Process> {

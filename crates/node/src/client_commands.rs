@@ -186,6 +186,17 @@ impl Cluster {
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
         self.gateways.client(self.timeout)
     }
+
+    /// Only a running cluster's folder names its gateways.
+    pub(crate) async fn client_once_running(&self) -> anyhow::Result<Client> {
+        if self.gateways.is_stopped() {
+            eprintln!("Waiting for a cluster to run in the folder that --dir names.");
+        }
+        while self.gateways.is_stopped() {
+            tokio::time::sleep(crate::tuning::TUNING.remote.retry_pause).await;
+        }
+        self.client()
+    }
 }
 
 /// Values are kept as text, so that a number of any size is sent exactly as it was typed.

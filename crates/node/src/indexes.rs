@@ -3,11 +3,11 @@
 use std::io::Write;
 
 use epochwright_client::{Client, Error};
-use epochwright_engine::actions::REPLY_LIFETIME;
 use epochwright_engine::indexes::{CATALOG, ListedIndex, TYPE};
 use serde_json::json;
 
 use crate::client_commands::Cluster;
+use crate::expiring::ExpiringCalls;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -36,7 +36,7 @@ impl Command {
             Self::Rebuild { index, cluster } => {
                 let client = cluster.client()?;
                 let call = client.prepare(TYPE, CATALOG, "rebuild", &json!({"index": index}))?;
-                client.send(call.with_lifetime(REPLY_LIFETIME)).await?.into_result::<()>()?;
+                ExpiringCalls::default().send::<()>(&client, call).await?;
                 println!("The build has begun. `indexes list` shows its progress.");
             }
         }

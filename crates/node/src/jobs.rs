@@ -4,11 +4,11 @@ use std::io::Write;
 
 use anyhow::Context;
 use epochwright_client::{Client, Error};
-use epochwright_engine::actions::REPLY_LIFETIME;
 use epochwright_engine::jobs::{ListedJob, Listing, OPERATOR, Page, TYPE};
 use serde_json::json;
 
 use crate::client_commands::Cluster;
+use crate::expiring::ExpiringCalls;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -43,9 +43,10 @@ impl Command {
             Self::GiveUp(chosen) => ("give_up", chosen),
         };
         let client = cluster.client()?;
+        let calls = ExpiringCalls::default();
         for id in ids {
             let call = client.prepare(TYPE, OPERATOR, function, &json!({"id": id}))?;
-            let before = client.send(call.with_lifetime(REPLY_LIFETIME)).await?.into_result()?;
+            let before = calls.send(&client, call).await?;
             print(&before).context("cannot print the job")?;
         }
         Ok(())

@@ -12,6 +12,7 @@ mod coordinator;
 #[cfg(test)]
 #[path = "../../gateway/src/metrics/documented.rs"]
 mod documented;
+mod expiring;
 mod export;
 mod extension;
 mod function_table;

@@ -9,8 +9,8 @@ use serde::Deserialize;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "First run `drain`, and stop the workers, coordinators and gateways. Both logs must run. \
-    If the command is interrupted, run it again."
+    after_help = "First run `drain`, stop the workers, coordinators and gateways, and end `drain`. \
+    Both logs must run. If the command is interrupted, run it again."
 )]
 pub(crate) struct Args {
     /// The cluster's log

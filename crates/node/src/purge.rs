@@ -53,6 +53,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         let (mut checkpoint, mut lease) = cluster.fresh_checkpoint().await?;
         // The rest of the purge may mend a damaged object that has stopped this.
         let mut erased = Ok(());
+        let mut expired = Ok(());
+        if cluster.control.borrow().schema().has_actions() {
+            lease.release().await;
+            expired = crate::actions::replies::await_expiry(cluster, &snapshots).await;
+            (checkpoint, lease) = cluster.fresh_checkpoint().await?;
+        }
         if Leftovers::of(cluster.control.borrow().schema()).is_some() {
             lease.release().await;
             erased = erase_leftovers(cluster, &snapshots).await;
@@ -65,12 +71,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         lease.change(Purpose::Purge(checkpoint.epoch)).await?;
         let (store, log) =
             (purge_store(cluster, &snapshots, checkpoint.epoch), purge_log(cluster, &lease));
-        // Events whose bytes have to stay are no reason to leave the rest undone.
+        // Bytes that have to stay in the log are no reason to leave the rest undone.
         let events = try_join_all(topics.iter().map(|topic| erase_events(cluster, topic))).map(Ok);
-        let purged = cluster.reporting_stalls(try_join3(store, log, events)).await;
+        let purged = cluster.reporting_stalls(try_join3(store, log.map(Ok), events)).await;
         lease.release().await;
-        purged?.2?;
+        let ((), log, events) = purged?;
+        log.and(events)?;
         erased.context("cannot erase the data that upgrades have left; run `purge` again")?;
+        expired?;
         eprintln!("The purge took {:.1?}.", began.elapsed());
         println!("{}", position_line(&checkpoint));
         Ok(())
@@ -215,7 +223,7 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
     let log = &*cluster.log;
     let streams = Vec::from_iter((0..log.shards()).map(Stream::Shard).chain([Stream::Control]));
     let rolls =
-        try_join_all(streams.iter().map(|stream| until_available(|| log.roll(*stream)))).await?;
+        try_join_all(streams.iter().map(|stream| through_outage(|| log.roll(*stream)))).await?;
     let append_after = rolls.iter().map(|roll| roll.append_after).max().unwrap_or_default();
     if !append_after.is_zero() {
         eprintln!("Log: waiting {append_after:.0?}, until it can start new files.");
@@ -235,7 +243,8 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
     let deleted_after = rolls.iter().map(|roll| roll.deleted_after).max().unwrap_or_default();
     eprintln!("Log: trimmed. Waiting {deleted_after:.0?}, until it has deleted the old files.");
     sleep(deleted_after).await;
-    until_available(|| log.confirm_deletion()).await?;
+    let confirmed = through_outage(|| log.confirm_deletion()).await;
+    confirmed.context("the log is not purged; run `purge` again once all its replicas work")?;
     eprintln!("Log: done.");
     Ok(())
 }

@@ -33,6 +33,10 @@ pub(crate) struct IntakeTuning {
     pub(crate) chunk_records: usize,
     /// The same for their size.
     pub(crate) chunk_bytes: usize,
+    /// The IDs on one page of an import's notes. At up to 61 bytes each, they fit in a call.
+    pub(crate) page_ids: usize,
+    /// The most lookups at once. Each needs a connection.
+    pub(crate) lookups: usize,
     /// How often a feed saves its cursor. After a crash it sends this much again.
     #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
     pub(crate) save_interval: Duration,
@@ -268,6 +272,8 @@ pub(crate) struct StoreTuning {
     pub(crate) parallel_lookup_batches: usize,
     /// A checkpoint that takes longer is logged, because it lengthens the next recovery.
     pub(crate) late_checkpoint: Duration,
+    /// A worker waits at least this long for an answer, also once it has sent the request again.
+    pub(crate) patience: Duration,
     /// A compaction waits this long after it has met a damaged object, which the next job will meet
     /// again. It is about the time between minor compactions, so those do not fall behind.
     pub(crate) damage_pause: Duration,
@@ -334,6 +340,9 @@ pub(crate) struct PacingTuning {
     /// A backlog that has stopped input for this long is forgotten. Input has gone on by then, and
     /// waits again only for a new backlog.
     pub(crate) backlog_timeout: Duration,
+    /// A step of a compaction that takes this long waits for a slow part of the store, which fewer
+    /// calls would not hurry.
+    pub(crate) hanging_step: Duration,
 }
 
 /// The commands that reach a cluster through its log and its store.
@@ -374,6 +383,8 @@ pub(crate) struct BackupTuning {
     pub(crate) parallel_moves: usize,
     /// How far a follower may be behind, and how much older than its `--until` a restore may be.
     pub(crate) max_lag: Duration,
+    /// A backup's date is at most this much later than the first transaction that it lacks.
+    pub(crate) max_dating_error: Duration,
     /// From the start of one of a follower's backups to the next. The lag peaks at this plus the time
     /// that one takes. A busy cluster takes checkpoints about as often anyway.
     pub(crate) interval: Duration,
@@ -481,6 +492,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         window_bytes: 32 << 20,
         chunk_records: 2_000,
         chunk_bytes: 1 << 20,
+        page_ids: 16_000,
+        lookups: 64,
         save_interval: Duration::from_secs(1),
     },
     webhook: WebhookTuning {
@@ -575,6 +588,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         warning_interval: Duration::from_secs(5),
         lookup_batch: 512,
         parallel_lookup_batches: 4,
+        patience: Duration::from_secs(60),
         late_checkpoint: Duration::from_secs(1),
         damage_pause: Duration::from_secs(4),
         scrub_rate: 8e6,
@@ -602,6 +616,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_slowdown: 2.0,
         backlog_factor: 3,
         backlog_slack: 64 << 20,
+        hanging_step: Duration::from_secs(3),
         backlog_timeout: Duration::from_secs(10),
     },
     remote: RemoteTuning {
@@ -621,6 +636,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         attempts: 3,
         parallel_moves: 16,
         max_lag: Duration::from_secs(10),
+        max_dating_error: Duration::from_secs(1),
         interval: Duration::from_secs(3),
         report_interval: Duration::from_secs(60),
         upkeep_interval: Duration::from_secs(600),

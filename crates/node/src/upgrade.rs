@@ -14,6 +14,7 @@ use anyhow::{Context, bail, ensure};
 use epochwright_cluster::TUNING as CLUSTER_TUNING;
 use epochwright_cluster::{ControlLog, ControlRecord, Cut, Drain, Upgrade, version_hash};
 use epochwright_engine::{Application, Epoch, SchemaCheck, SchemaHistory};
+use epochwright_local::drain_command::QUIESCED;
 use epochwright_local::{Process, relaunch};
 use epochwright_log::Stream;
 use epochwright_snapshot::Check;
@@ -60,7 +61,7 @@ pub(crate) fn drain(args: ClusterArgs) -> anyhow::Result<()> {
             let quiesced = timeout(TUNING.upgrade.timeout, cluster.next_cut(|it| it.quiesced));
             quiesced.await.context("the workers did not reach a checkpoint; see their logs")?;
             println!(
-                "The workers have quiesced, and calls are waiting. They can now be stopped, and any \
+                "{QUIESCED}, and calls are waiting. They can now be stopped, and any \
                  version started. To let them continue instead, end this command."
             );
             std::future::pending().await

@@ -113,7 +113,8 @@ impl TopologyBuilder<'_> {
             osds.push(self.free_address(&format!("store-{index}"), OSD_PORTS)?);
             gateways.push(self.free_address(&format!("store-gateway-{index}"), 1)?);
         }
-        let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways)?;
+        let key_file = self.security.protect_store(self.dir)?;
+        let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways, key_file)?;
         let log = match ports.log {
             LogPorts::Embedded(ports) => self.embedded_replicas(ports, |at| format!("log-{at}")),
             LogPorts::Kafka(ports) | LogPorts::LeavingKafka(ports) => self.kafka(launcher, ports),
@@ -181,7 +182,8 @@ impl TopologyBuilder<'_> {
             self.replica_checks.push(Check::answers(&name, format!("http://{listen}")));
         }
         let (tools, dir, monitors) = (tools.into(), self.dir.into(), monitors.into());
-        let request = LauncherRequest::IsStoreComplete { tools, dir, monitors };
+        let key_file = self.security.store_key.clone();
+        let request = LauncherRequest::IsStoreComplete { tools, dir, monitors, key_file };
         self.replica_checks.push(launcher.check("all three store replicas", request));
     }
 

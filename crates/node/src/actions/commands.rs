@@ -4,10 +4,11 @@ use std::io::Write;
 
 use anyhow::{Context, bail};
 use epochwright_client::{Client, Error};
-use epochwright_engine::actions::{Listed, Listing, OPERATOR, REPLY_LIFETIME, TYPE};
+use epochwright_engine::actions::{Listed, Listing, OPERATOR, TYPE};
 use serde_json::json;
 
 use crate::client_commands::Cluster;
+use crate::expiring::ExpiringCalls;
 
 const NEGLECT_MILLIS: u64 = 2000;
 
@@ -80,10 +81,10 @@ impl Command {
             .await?;
             eprintln!("{} of `{name}` are stuck", ids.len());
         }
+        let calls = ExpiringCalls::default();
         for id in ids {
             let call = client.prepare(TYPE, OPERATOR, function, &json!({"id": id}))?;
-            let before: Listed =
-                client.send(call.with_lifetime(REPLY_LIFETIME)).await?.into_result()?;
+            let before: Listed = calls.send(&client, call).await?;
             print(&before).context("cannot print the action")?;
         }
         Ok(())

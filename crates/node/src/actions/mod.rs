@@ -3,6 +3,7 @@
 pub(crate) mod commands;
 mod metrics;
 mod queue;
+pub(crate) mod replies;
 pub(crate) mod runner;
 
 use epochwright_client::{Client, Error};

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use epochwright_client::{Call, Error};
 use epochwright_engine::actions::{
-    ActionType, Attempt, Claim, Ending, LEASE_MARGIN, Lease, Problem, REPLY_LIFETIME, Report,
-    Reported, TYPE, queue_key, queues_in_use,
+    ActionType, Attempt, Claim, Ending, LEASE_MARGIN, Lease, Problem, Report, Reported, TYPE,
+    queue_key, queues_in_use,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -167,7 +167,7 @@ impl Queue {
             match self.runner.client.status().await {
                 // A gateway that has just started may not have read the control log yet.
                 Ok(status) if status["epoch"] != 0 => {
-                    return status["restored_epoch"].as_u64().unwrap_or_default();
+                    return status["restored_time_millis"].as_u64().unwrap_or_default();
                 }
                 _ => sleep(TUNING.actions.error_pause).await,
             }
@@ -208,6 +208,6 @@ impl Queue {
     ) -> Result<T, Error> {
         let client = &self.runner.client;
         let call: Call = client.prepare(TYPE, &self.key, function, arguments)?;
-        client.send(call.with_lifetime(REPLY_LIFETIME)).await?.into_result()
+        self.runner.calls.send(client, call).await
     }
 }

@@ -27,6 +27,7 @@ use tokio_util::task::TaskTracker;
 
 use super::metrics::Metrics;
 use super::queue::Queue;
+use crate::expiring::ExpiringCalls;
 use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
@@ -44,6 +45,7 @@ pub(crate) struct Args {
 pub(super) struct Runner {
     pub(super) application: Arc<dyn Application>,
     pub(super) client: Client,
+    pub(super) calls: ExpiringCalls,
     pub(super) metrics: Metrics,
     pub(super) action_threads: Handle,
     /// Every claim, attempt and report in progress.
@@ -105,8 +107,9 @@ async fn serve(
     }
     let names = Vec::from_iter(application.actions().iter().map(|it| &*it.name));
     tracing::info!(version = application.version(), "running the actions [{}]", names.join(", "));
-    let (tasks, stopping) = Default::default();
-    let runner = Arc::new(Runner { application, client, metrics, action_threads, tasks, stopping });
+    let (calls, tasks, stopping) = Default::default();
+    let runner =
+        Arc::new(Runner { application, client, calls, metrics, action_threads, tasks, stopping });
     for action in 0..runner.application.actions().len() {
         for number in 0..QUEUES {
             runner.tasks.spawn(Queue::new(runner.clone(), action, number).serve());

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use epochwright_gateway::{Access, serve_metrics};
 use epochwright_link::{Insecure, SecurityArgs, TokenArgs, when_port_is_free};
-use epochwright_snapshot::backup::{BackupError, Backups, Keep, Trust};
+use epochwright_snapshot::backup::{Backup, BackupError, Backups, Keep, Trust};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -59,10 +59,9 @@ impl Follower {
         // The lag must show while the log is out of reach, too.
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         runtime.block_on(self.listen(&cluster, args))?;
-        cluster.run_waiting(true, async |cluster| {
-            ensure!(!cluster.control.borrow().is_legacy(), EARLIER_RELEASE);
-            self.follow(cluster).await.with_context(|| format!("cannot back up to {}", self.to))
-        })
+        cluster
+            .block_on(self.follow(&cluster))
+            .with_context(|| format!("cannot back up to {}", self.to))
     }
 
     /// Listens for signals and for scrapers.
@@ -78,8 +77,9 @@ impl Follower {
         let Some(address) = &args.metrics_listen else { return Ok(()) };
         let listener = when_port_is_free(address, || TcpListener::bind(address)).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        let security = SecurityArgs { credentials: cluster.credentials(), insecure: args.insecure };
-        let tokens = args.tokens.read(security.credentials().as_ref())?;
+        let (credentials, tokens) = cluster.protection(args.tokens)?;
+        let security = SecurityArgs { credentials, insecure: args.insecure };
+        let tokens = tokens.read(security.credentials().as_ref())?;
         let access = Access::new(listener.local_addr()?, &security, &tokens)?;
         tracing::info!("serving metrics on {}", listener.local_addr()?);
         let (metrics, finished) = (self.metrics.clone(), self.metrics.finished.clone());
@@ -88,10 +88,40 @@ impl Follower {
         Ok(())
     }
 
-    async fn follow(self: &Arc<Self>, cluster: &Cluster) -> anyhow::Result<()> {
+    /// Connects anew after each failure, since the cluster may have moved, or have been restored.
+    async fn follow(self: &Arc<Self>, args: &ClusterArgs) -> anyhow::Result<()> {
+        let attempt = async || {
+            let following = async { self.until_failure(&args.connect(true).await?).await };
+            tokio::select! {
+                biased;
+                () = args.moved() => Ok(anyhow::anyhow!("the cluster has restarted on other ports")),
+                failure = following => failure,
+            }
+        };
+        let mut failure = attempt().await?;
+        loop {
+            if let Some(
+                BackupError::OtherCluster(_)
+                | BackupError::OtherHistory(_)
+                | BackupError::IsStore { .. },
+            ) = failure.downcast_ref()
+            {
+                return Err(failure);
+            }
+            self.report("a backup has failed, and another follows", &failure);
+            sleep(TUNING.backup.interval).await;
+            failure = attempt().await.unwrap_or_else(|error| error);
+        }
+    }
+
+    /// Takes backups until one fails, and returns why. The error is why it could not even begin.
+    async fn until_failure(self: &Arc<Self>, cluster: &Cluster) -> anyhow::Result<anyhow::Error> {
+        ensure!(!cluster.control.borrow().is_legacy(), EARLIER_RELEASE);
         let (backups, tuning) = (self.to.open()?, &TUNING.backup);
         let mut first_rate = tuning.megabytes_per_second;
-        if let Ok(newest) = backups.open(None).await {
+        if self.metrics.finished.get() == 0
+            && let Ok(newest) = backups.open(None).await
+        {
             (*self.metrics.covered.lock(), first_rate) = (time_of(&newest), 0);
         }
         // A full copy is paced. Changes must be copied as fast as the cluster makes them.
@@ -125,14 +155,11 @@ impl Follower {
                         next_report = Instant::now() + tuning.report_interval;
                         tracing::info!("following; the newest is {}", describe(&backup));
                     }
-                    previous = Some(backup);
+                    // A gap in the numbers is another command's backup, which the next round must see.
+                    let expected = previous.map(|it: Backup| it.name.number + 1);
+                    previous = expected.is_none_or(|it| it == backup.name.number).then_some(backup);
                 }
-                Err(error) => match error.downcast_ref() {
-                    Some(BackupError::OtherCluster(_) | BackupError::IsStore { .. }) => {
-                        return Err(error);
-                    }
-                    _ => self.report("a backup has failed, and another follows", &error),
-                },
+                Err(error) => return Ok(error),
             }
             sleep_until(next).await;
         }

@@ -95,7 +95,7 @@ impl Source {
 
 async fn open_until(backups: &Backups, until: Timestamp) -> anyhow::Result<Backup> {
     let micros = u64::try_from(until.as_microsecond()).unwrap_or(0);
-    let backup = backups.open_near(micros).await?;
+    let backup = backups.open_near(micros, TUNING.backup.max_lag).await?;
     let (backup_is, number) = (describe(&backup), backup.name.number);
     let Some(gap) = micros.checked_sub(backup.point.time).map(Duration::from_micros) else {
         bail!("no backup is as old as {until:.3}; the oldest is {backup_is}");
@@ -158,13 +158,20 @@ async fn take(
     backups: &Backups,
     trust: Trust<'_>,
 ) -> anyhow::Result<(Backup, u64)> {
+    let newest = if let Trust::Previous(_) = trust { None } else { backups.newest().await? };
     let mut attempts = 0;
     loop {
-        let (Pinned { checkpoint, lease, .. }, point) = pin(cluster).await?;
+        let Some((Pinned { checkpoint, lease, .. }, point)) = pin(cluster).await? else {
+            eprintln!("A pause has hidden the checkpoint's time, so a newer one is taken.");
+            continue;
+        };
         if matches!(trust, Trust::Nothing) {
             eprintln!("Backing up the state at epoch {}.", checkpoint.epoch);
         }
-        let taking = backups.take_trusting(trust, source, &checkpoint, point, rand::random());
+        let taking = async {
+            newest.map_or(Ok(()), |newest| newest.check_precedes(&point))?;
+            backups.take_trusting(trust, source, &checkpoint, point, rand::random()).await
+        };
         let taken = with_progress(backups, taking).await;
         lease.release().await;
         attempts += 1;
@@ -181,7 +188,9 @@ async fn take(
 
 /// Pins a fresh checkpoint. It is announced only once it is stored, which can take seconds. So its time
 /// is not that of the announcement, but that of the first cut that was seen after its epoch.
-async fn pin(cluster: &Cluster) -> anyhow::Result<(Pinned, RestorePoint)> {
+///
+/// Returns `None` if that may be much too late, because this process was paused and has missed cuts.
+async fn pin(cluster: &Cluster) -> anyhow::Result<Option<(Pinned, RestorePoint)>> {
     let (mut control, mut cuts) = (cluster.control.clone(), Vec::new());
     let mut pinning = std::pin::pin!(cluster.pin_checkpoint());
     let pinned = loop {
@@ -192,10 +201,15 @@ async fn pin(cluster: &Cluster) -> anyhow::Result<(Pinned, RestorePoint)> {
         }
     };
     let mut point = RestorePoint::of(&pinned.control).expect("it has a checkpoint");
-    if let Some(&(_, time)) = cuts.iter().find(|(epoch, _)| *epoch > point.epoch) {
-        point.time = time;
+    let (before, after) = cuts.split_at(cuts.partition_point(|(epoch, _)| *epoch <= point.epoch));
+    let is_next = after.first().is_some_and(|(epoch, _)| *epoch == point.epoch + 1);
+    point.time = after.first().map_or(point.time, |(_, time)| *time);
+    let doubt = point.time.saturating_sub(before.last().map_or(0, |(_, time)| *time));
+    if !is_next && Duration::from_micros(doubt) > TUNING.backup.max_dating_error {
+        pinned.lease.release().await;
+        return Ok(None);
     }
-    Ok((pinned, point))
+    Ok(Some((pinned, point)))
 }
 
 async fn list(place: &Place) -> anyhow::Result<()> {

@@ -95,8 +95,7 @@ impl Parameter {
     }
 }
 
-/// An argument as it counts in a row's identity, or `None` if it is empty. It leaves out what a spreadsheet
-/// changes when it saves a cell, and what an upgrade changes when it gives the parameter another type.
+/// An argument without its spelling, as the request IDs of commit fb3f8a36 hold it, or `None` if it is empty.
 pub(super) fn essence(json: &str) -> Option<String> {
     let Ok(text) = serde_json::from_str::<String>(json) else {
         return (json != "null").then(|| json.into());

@@ -45,7 +45,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     use anyhow::Context;
     use epochwright_log::{KafkaCursor, KafkaFollower};
 
-    use super::sender::{Record, Sender};
+    use super::sender::{Record, Refusal, Sender};
     use crate::relay::cursor_file::CursorFile;
     use crate::tuning::TUNING;
 
@@ -68,16 +68,16 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     let mut refusals = BufWriter::new(refusals);
 
     super::runtime()?.block_on(async {
-        let client = cluster.client()?;
+        let client = cluster.client_once_running().await?;
         let job = format!("{}feed:{name}", client.id_prefix());
         let mut sent = cursor.clone();
-        let mut sender = Sender::start(client, move |out| loop {
+        let mut sender = Sender::start(client, mapping.function.is_some(), move |out| loop {
             let messages = follower.read(TUNING.intake.chunk_records, TUNING.intake.chunk_bytes)?;
             let mut records = Vec::from_iter(messages.into_iter().map(|it| record(it, &mapping, &job)));
             if *follower.cursor() != sent {
                 sent = follower.cursor().clone();
                 let call = Err(super::bad_record("it is no message"));
-                records.push(Record { origin: Item::Cursor(sent.clone()), bytes: 0, is_doubtful: false, call });
+                records.push(Record { origin: Item::Cursor(sent.clone()), bytes: 0, call });
             }
             if out.blocking_send(Ok(records)).is_err() {
                 return Ok(());
@@ -98,7 +98,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
                             continue;
                         }
                     };
-                    if let Err(problem) = verdict {
+                    if let Err(Refusal { problem, .. }) = verdict {
                         let [key, value] = [&message.key, &message.value].map(|it| it.as_deref().map(String::from_utf8_lossy));
                         let line = serde_json::json!({
                             "partition": message.partition, "offset": message.offset, "key": key,
@@ -148,5 +148,5 @@ fn record(
         let lane = key.as_deref().map_or_else(|| draft.lane(), xxhash_rust::xxh3::xxh3_64);
         Ok((lane, draft.into_call(job, |_| format!("{topic_id:016x}:{partition}:{offset}"))?))
     });
-    super::sender::Record { origin: Item::Message(message), bytes, is_doubtful: false, call }
+    super::sender::Record { origin: Item::Message(message), bytes, call }
 }

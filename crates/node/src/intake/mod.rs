@@ -3,7 +3,7 @@
 //! Invariants:
 //!
 //! - A record's request ID follows from the record and from the name that the user gives the job. So any
-//!   number of runs, one after another or at once, have the effect of one, and need no state of their own.
+//!   number of runs, one after another or at once, have the effect of one, and need no state outside the cluster.
 //! - A call is sent only once the earlier ones of its key have final replies: see [`sender`].
 //! - A record that does not commit is written down with the reason, and holds up no other.
 //!
@@ -119,6 +119,9 @@ impl Mapping {
             let call: WholeCall = serde_json::from_str(json.get()).map_err(|error| {
                 bad_record(format!("without --function, it must be a whole call: {error}"))
             })?;
+            if call.id.as_deref() == Some("") {
+                return Err(bad_record("its `id` is empty"));
+            }
             let entity = call.entity.or_else(|| self.entity.clone());
             let key = call.key.or_else(|| outer_key.map(String::from));
             return Ok(Draft {
@@ -158,12 +161,14 @@ impl Draft {
         xxhash_rust::xxh3::xxh3_64_with_seed(self.key.as_bytes(), entity)
     }
 
+    /// What follows the job's name in its request ID, if the record has an identity of its own.
+    fn own_id(&self) -> Option<String> {
+        self.id.as_ref().map(|own| format!("id:{own}"))
+    }
+
     /// `place` identifies the record, unless it has an identity of its own.
     fn into_call(self, job: &str, place: impl FnOnce(&Self) -> String) -> Result<Call, Problem> {
-        let id = match &self.id {
-            Some(own) => format!("{job}:id:{own}"),
-            None => format!("{job}:{}", place(&self)),
-        };
+        let id = format!("{job}:{}", self.own_id().unwrap_or_else(|| place(&self)));
         let call = Call::new(&self.entity, &self.key, &self.function, &self.arguments);
         Ok(call.map_err(bad_record)?.with_id(id))
     }

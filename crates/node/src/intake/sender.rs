@@ -4,7 +4,7 @@
 //! holds for each sender by itself, so two senders of the same calls cannot reorder them either.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
 use anyhow::bail;
 use epochwright_client::{Call, Client, Error, Outcome, Problem, Reply};
@@ -13,21 +13,25 @@ use tokio::task::JoinSet;
 
 use crate::tuning::TUNING;
 
-const REUSED: &str = "id_reused";
+pub(super) const REUSED: &str = "id_reused";
 
 pub(super) struct Record<T> {
     /// Where it came from.
     pub(super) origin: T,
     pub(super) bytes: usize,
-    /// Its ID may have belonged to an earlier record of its lane, or the reverse. So it is refused too if
-    /// one of those is answered with `id_reused`.
-    pub(super) is_doubtful: bool,
     /// Its lane and its call, or why it has none.
     pub(super) call: Result<(u64, Call), Problem>,
 }
 
 /// The epoch in which a record committed, or why it did not.
-pub(super) type Verdict = Result<i64, Problem>;
+pub(super) type Verdict = Result<i64, Refusal>;
+
+#[derive(Debug)]
+pub(super) struct Refusal {
+    pub(super) problem: Problem,
+    /// The request's ID, if the application aborted it.
+    pub(super) aborted_request: Option<String>,
+}
 
 pub(super) type Chunk<T> = anyhow::Result<Vec<Record<T>>>;
 
@@ -42,17 +46,17 @@ pub(super) struct Sender<T> {
     first: usize,
     bytes: usize,
     /// For each lane with a call in flight, the calls behind that one.
-    lanes: HashMap<u64, VecDeque<(usize, bool, Call)>>,
-    /// The lanes in which a call was answered with `id_reused`.
-    reused: HashSet<u64>,
-    /// A doubtful call that is refused here has no reply.
-    in_flight: JoinSet<(usize, u64, Result<Option<Reply>, Error>)>,
+    lanes: HashMap<u64, VecDeque<(usize, Call)>>,
+    /// Whether the command names the function. Otherwise each record does.
+    has_one_function: bool,
+    in_flight: JoinSet<(usize, u64, Result<Reply, Error>)>,
 }
 
 impl<T: Send + 'static> Sender<T> {
     /// Runs `read` on a thread of its own. It should return once its channel is closed.
     pub(super) fn start(
         client: Client,
+        has_one_function: bool,
         read: impl FnOnce(&mpsc::Sender<Chunk<T>>) -> anyhow::Result<()> + Send + 'static,
     ) -> Self {
         let (chunks, input) = mpsc::channel(4);
@@ -71,7 +75,7 @@ impl<T: Send + 'static> Sender<T> {
             first: 0,
             bytes: 0,
             lanes: HashMap::new(),
-            reused: HashSet::new(),
+            has_one_function,
             in_flight: JoinSet::new(),
         }
     }
@@ -102,60 +106,99 @@ impl<T: Send + 'static> Sender<T> {
         }
     }
 
-    fn admit(&mut self, Record { origin, bytes, is_doubtful, call }: Record<T>) {
+    fn admit(&mut self, Record { origin, bytes, call }: Record<T>) {
         let number = self.first + self.window.len();
         let refusal = call.map(|(lane, call)| match self.lanes.entry(lane) {
-            Entry::Occupied(behind) => behind.into_mut().push_back((number, is_doubtful, call)),
+            Entry::Occupied(behind) => behind.into_mut().push_back((number, call)),
             Entry::Vacant(free) => {
                 free.insert(VecDeque::new());
-                self.send(number, lane, is_doubtful, call);
+                self.send(number, lane, call);
             }
         });
-        self.window.push_back((origin, bytes, refusal.err().map(Err)));
+        self.window.push_back((
+            origin,
+            bytes,
+            refusal.err().map(|problem| Err(Refusal { problem, aborted_request: None })),
+        ));
         self.bytes += bytes;
     }
 
-    fn send(&mut self, number: usize, lane: u64, is_doubtful: bool, call: Call) {
-        if is_doubtful && self.reused.contains(&lane) {
-            self.in_flight.spawn(async move { (number, lane, Ok(None)) });
-            return;
-        }
+    fn send(&mut self, number: usize, lane: u64, call: Call) {
         let client = self.client.clone();
-        self.in_flight.spawn(async move {
-            loop {
-                match client.send(call.clone()).await {
-                    Err(Error::Unknown { .. }) => {
-                        tokio::time::sleep(TUNING.remote.retry_pause).await
-                    }
-                    reply => return (number, lane, reply.map(Some)),
-                }
-            }
-        });
+        self.in_flight
+            .spawn(async move { (number, lane, patiently(|| client.send(call.clone())).await) });
     }
 
-    fn settle(&mut self, number: usize, lane: u64, reply: Option<Reply>) -> anyhow::Result<()> {
-        let message = "an earlier run may have sent this row, which looks like an earlier one";
-        let doubt = || Ok(Err(Problem { code: REUSED.into(), message: message.into() }));
-        let verdict = reply.map_or_else(doubt, verdict)?;
-        if verdict.as_ref().is_err_and(|it| it.code == REUSED) {
-            self.reused.insert(lane);
-        }
-        self.window[number - self.first].2 = Some(verdict);
+    fn settle(&mut self, number: usize, lane: u64, reply: Reply) -> anyhow::Result<()> {
+        self.window[number - self.first].2 = Some(self.verdict(reply)?);
         match self.lanes.get_mut(&lane).and_then(VecDeque::pop_front) {
-            Some((number, is_doubtful, call)) => self.send(number, lane, is_doubtful, call),
+            Some((number, call)) => self.send(number, lane, call),
             None => drop(self.lanes.remove(&lane)),
         }
         Ok(())
     }
+
+    fn verdict(&self, reply: Reply) -> anyhow::Result<Verdict> {
+        let problem = reply.error.unwrap_or_default();
+        let is_ours = problem.code == "unauthorized"
+            || (problem.code == "forbidden" && self.has_one_function);
+        Ok(match reply.outcome {
+            Outcome::Committed => Ok(reply.position.iter().flatten().next().map_or(0, |it| *it)),
+            // That is no fault of the record's, so it must not be passed over.
+            Outcome::Rejected if is_ours => bail!("the cluster refuses this token: {problem}"),
+            Outcome::Rejected if problem.code == "not_found" => {
+                bail!("check --gateways: {problem}")
+            }
+            Outcome::Aborted => Err(Refusal { problem, aborted_request: reply.id }),
+            _ => Err(Refusal { problem, aborted_request: None }),
+        })
+    }
 }
 
-fn verdict(reply: Reply) -> anyhow::Result<Verdict> {
-    let problem = reply.error.unwrap_or_default();
-    let is_ours = matches!(&*problem.code, "unauthorized" | "forbidden");
-    Ok(match reply.outcome {
-        Outcome::Committed => Ok(reply.position.iter().flatten().next().map_or(0, |it| *it)),
-        // That is no fault of the record's, so it must not be passed over.
-        Outcome::Rejected if is_ours => bail!("the cluster refuses this token: {problem}"),
-        _ => Err(problem),
-    })
+/// Asks until the cluster has answered, however long it is down.
+pub(super) async fn patiently<T, F>(ask: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match ask().await {
+            Err(Error::Unknown { .. }) => {}
+            Err(error @ Error::Unreachable(_)) => eprintln!("Still trying: {error}."),
+            answer => return answer,
+        }
+        tokio::time::sleep(TUNING.remote.retry_pause).await;
+    }
+}
+
+pub(super) fn is_reused(reply: &Reply) -> bool {
+    reply.outcome == Outcome::Rejected && reply.error.as_ref().is_some_and(|it| it.code == REUSED)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_unreachable_cluster_is_asked_again() {
+        let is_up = Cell::new(false);
+        let ask =
+            || async { is_up.replace(true).then_some(7).ok_or(Error::Unreachable("down".into())) };
+        assert_eq!(patiently(ask).await, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn a_forbidden_function_is_the_fault_of_whoever_named_it() {
+        let verdict = |code: &str, has_one_function| {
+            let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+            let error = serde_json::json!({"code": code, "message": ""});
+            let reply = format!(r#"{{"id":"a","outcome":"rejected","error":{error}}}"#);
+            Sender::<()>::start(client, has_one_function, |_| Ok(()))
+                .verdict(serde_json::from_str(&reply).unwrap())
+        };
+        assert_eq!(verdict("forbidden", false).unwrap().unwrap_err().problem.code, "forbidden");
+        assert!(verdict("forbidden", true).is_err());
+        assert!(verdict("not_found", false).is_err());
+    }
 }

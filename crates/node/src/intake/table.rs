@@ -1,8 +1,9 @@
 //! Reads a CSV file whose header names a function's arguments.
 
-use std::io::{BufRead, Read};
+use std::borrow::Cow;
+use std::io::{BufRead, Chain, Read};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use epochwright_client::Problem;
 use serde_json::Value;
@@ -17,7 +18,7 @@ const SAVE_AS_UTF8: &str = "it is not UTF-8 text; save the file as \"CSV UTF-8\"
 pub(super) const REASON_COLUMNS: [&str; 3] = ["refused_line", "refused_code", "refused_message"];
 
 pub(super) struct Table {
-    reader: csv::Reader<Box<dyn Read + Send>>,
+    rows: Rows<Box<dyn Read + Send>>,
     pub(super) delimiter: u8,
     pub(super) header: ByteRecord,
     key: usize,
@@ -36,62 +37,97 @@ fn is_blank(cell: &[u8]) -> bool {
     cell.trim_ascii().is_empty()
 }
 
-/// The library lets the opening quote of a later row close a stray one, and the rows between them become
-/// one cell. It drops only quotes, separators and line ends, so the row's length tells how many it had.
-fn has_odd_quotes(row: &ByteRecord, breaks: u64, end: &csv::Position) -> bool {
-    // The first row may have lost a byte order mark too.
-    let Some(start) = row.position().filter(|it| it.byte() > 0) else { return false };
-    let line_ends = end.line() - start.line() - breaks;
-    let others = row.as_slice().iter().filter(|it| **it != b'"').count() + row.len() - 1;
-    (end.byte() - start.byte() - line_ends - others as u64) % 2 == 1
+pub(super) struct Row {
+    /// The line on which it begins.
+    pub(super) line: u64,
+    pub(super) cells: ByteRecord,
+    is_well_quoted: bool,
 }
 
-/// The next row that is not blank, and the line on which it begins.
-fn next_row(reader: &mut csv::Reader<impl Read>) -> anyhow::Result<Option<(u64, ByteRecord)>> {
-    let mut row = ByteRecord::with_capacity(64, 8);
-    while reader.read_byte_record(&mut row)? {
-        let breaks = row.as_slice().iter().filter(|it| **it == b'\n').count() as u64;
-        let last = &row[row.len() - 1];
-        if last.ends_with(END) {
-            bail!("a quote on line {} is never closed", reader.position().line() - breaks);
+/// The library takes any text for CSV, and drops the quotes that make no sense. So a row counts only if its
+/// cells, written out again, give the text from which they were read.
+fn is_well_quoted(cells: &ByteRecord, mut text: &[u8]) -> bool {
+    cells.iter().all(|cell| {
+        let mut spelling = Cow::from(cell);
+        if text.starts_with(b"\"") {
+            let doubled = Vec::from_iter(cell.split(|it| *it == b'"')).join(&b"\"\""[..]);
+            spelling = [b"\"", &doubled[..], b"\""].concat().into();
         }
-        if breaks > 0 && has_odd_quotes(&row, breaks, reader.position()) {
-            bail!("a quote on line {} is never closed", reader.position().line() - 1 - breaks);
-        }
-        if let Some(last) = last.strip_suffix(b"\r").map(<[u8]>::to_vec) {
-            row.truncate(row.len() - 1);
-            row.push_field(&last);
-        }
-        if row.as_slice() != b"\0" && !is_blank(row.as_slice()) {
-            return Ok(Some((reader.position().line() - 1 - breaks, row)));
+        let rest = text.strip_prefix(&*spelling);
+        text = rest.and_then(|it| it.get(1..)).unwrap_or_default();
+        rest.is_some()
+    })
+}
+
+struct Rows<R> {
+    reader: csv::Reader<Chain<R, &'static [u8]>>,
+    /// The same bytes as the reader's.
+    text: Chain<R, &'static [u8]>,
+}
+
+impl<R: Read> Rows<R> {
+    fn new([file, text]: [R; 2], delimiter: u8) -> Self {
+        // Rows end at LF, also after CR, because the library's count of lines is exact only then.
+        let mut builder = ReaderBuilder::new();
+        builder.has_headers(false).flexible(true).terminator(Terminator::Any(b'\n'));
+        Self {
+            reader: builder.delimiter(delimiter).from_reader(file.chain(END)),
+            text: text.chain(END),
         }
     }
-    Ok(None)
+
+    /// The next row that is not blank.
+    fn next(&mut self) -> anyhow::Result<Option<Row>> {
+        let mut cells = ByteRecord::with_capacity(64, 8);
+        loop {
+            let start = self.reader.position().byte();
+            if !self.reader.read_byte_record(&mut cells)? {
+                return Ok(None);
+            }
+            let end = self.reader.position();
+            let mut text = vec![0; usize::try_from(end.byte() - start)?];
+            self.text.read_exact(&mut text)?;
+            let text =
+                text.strip_prefix("\u{feff}".as_bytes()).filter(|_| start == 0).unwrap_or(&text);
+            let text = &text[text.iter().take_while(|it| **it == b'\n').count()..];
+            let breaks = cells.as_slice().iter().filter(|it| **it == b'\n').count() as u64;
+            let last = &cells[cells.len() - 1];
+            ensure!(
+                !last.ends_with(END),
+                "a quote on line {} is never closed",
+                end.line() - breaks
+            );
+            if let Some(last) = last.strip_suffix(b"\r").map(<[u8]>::to_vec) {
+                cells.truncate(cells.len() - 1);
+                cells.push_field(&last);
+            }
+            let (line, is_well_quoted) = (end.line() - 1 - breaks, is_well_quoted(&cells, text));
+            // A later row's opening quote has closed it, and the rows between have become one cell.
+            ensure!(is_well_quoted || breaks == 0, "a quote on line {line} is never closed");
+            if cells.as_slice() != b"\0" && !is_blank(cells.as_slice()) {
+                return Ok(Some(Row { line, cells, is_well_quoted }));
+            }
+        }
+    }
 }
 
 impl Table {
+    /// It takes two readers of the same file.
     pub(super) fn open(
-        mut file: impl BufRead + Send + 'static,
+        mut files: [impl BufRead + Send + 'static; 2],
         mapping: &Mapping,
         parameters: Vec<Parameter>,
     ) -> anyhow::Result<Self> {
         let key_name = mapping.key.as_deref().unwrap_or("key");
-        // Rows end at LF, also after CR, because the library's count of lines is exact only then.
-        let builder = |delimiter| {
-            let mut builder = ReaderBuilder::new();
-            builder.has_headers(false).flexible(true).terminator(Terminator::Any(b'\n'));
-            builder.delimiter(delimiter);
-            builder
-        };
-        let start = file.fill_buf()?;
+        let start = files[0].fill_buf()?;
         let splits_header = |delimiter: &u8| {
-            let header = next_row(&mut builder(*delimiter).from_reader(start.chain(END)));
+            let header = Rows::new([start; 2], *delimiter).next();
             let is_key = |cell: &[u8]| plain(&String::from_utf8_lossy(cell)) == plain(key_name);
-            header.ok().flatten().is_some_and(|(_, header)| header.iter().any(is_key))
+            header.ok().flatten().is_some_and(|header| header.cells.iter().any(is_key))
         };
         let delimiter = b",;\t|".iter().copied().find(splits_header).unwrap_or(b',');
-        let mut reader = builder(delimiter).from_reader(Box::new(file.chain(END)) as Box<_>);
-        let (line, header) = next_row(&mut reader)?.context("it is empty")?;
+        let mut rows = Rows::new(files.map(|it| Box::new(it) as Box<dyn Read + Send>), delimiter);
+        let Row { line, cells: header, .. } = rows.next()?.context("it is empty")?;
         let names = header.iter().map(|it| str::from_utf8(it).ok().filter(|it| !it.contains('\0')));
         let names: Vec<&str> = names.collect::<Option<_>>().context(SAVE_AS_UTF8)?;
         ensure!(
@@ -145,26 +181,33 @@ impl Table {
                 ),
             }
         }
-        Ok(Self { reader, delimiter, header, key, id, unnamed, arguments })
+        Ok(Self { rows, delimiter, header, key, id, unnamed, arguments })
     }
 
-    pub(super) fn next_row(&mut self) -> anyhow::Result<Option<(u64, ByteRecord)>> {
-        next_row(&mut self.reader)
+    pub(super) fn next_row(&mut self) -> anyhow::Result<Option<Row>> {
+        self.rows.next()
     }
 
-    pub(super) fn draft(&self, row: &ByteRecord, mapping: &Mapping) -> Result<Draft, Problem> {
-        let width = self.header.len();
-        let mut spare = self.unnamed.iter().copied().chain(width..row.len());
-        if spare.any(|column| row.get(column).is_some_and(|it| !is_blank(it))) {
+    pub(super) fn draft(&self, row: &Row, mapping: &Mapping) -> Result<Draft, Problem> {
+        if !row.is_well_quoted {
+            return Err(bad_record(
+                "a cell goes on after its closing quote; put it all in quotes, and double those inside",
+            ));
+        }
+        let (row, width) = (&row.cells, self.header.len());
+        // A separator too many or too few moves the cells after it, even if the last ones are empty.
+        if row.len() > width || (row.len()..width).any(|it| !self.unnamed.contains(&it)) {
+            return Err(bad_record(format!("it has {} cells, and the header {width}", row.len())));
+        }
+        if self.unnamed.iter().any(|column| row.get(*column).is_some_and(|it| !is_blank(it))) {
             return Err(bad_record("a cell is in a column without a name; is a quote missing?"));
         }
         if *row == self.header {
             return Err(bad_record("it repeats the header"));
         }
         let cell = |column: usize| {
-            let short =
-                || bad_record(format!("it has {} cells, and the header {width}", row.len()));
-            str::from_utf8(row.get(column).ok_or_else(short)?).map_err(|_| bad_record(SAVE_AS_UTF8))
+            str::from_utf8(row.get(column).unwrap_or_default())
+                .map_err(|_| bad_record(SAVE_AS_UTF8))
         };
         let name = |column: usize, what: &str| match cell(column)? {
             "" => Err(bad_record(format!("its {what} is empty"))),

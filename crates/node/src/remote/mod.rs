@@ -12,7 +12,7 @@ use std::time::Instant;
 use anyhow::Context;
 use epochwright_cluster::{Checkpoint, ControlLog, Purpose};
 use epochwright_engine::{Engine, Epoch, Position};
-use epochwright_link::{Credentials, Links};
+use epochwright_link::{Credentials, Links, TokenArgs};
 use epochwright_local::{Manifest, Process, Role};
 use epochwright_log::{Log, LogAddress, LogError};
 use epochwright_snapshot::{Snapshots, StoreAddress, TokioSpawner};
@@ -57,8 +57,20 @@ impl ClusterArgs {
         self.log.is_none().then(|| self.dir.clone())
     }
 
-    pub(crate) fn credentials(&self) -> Option<PathBuf> {
-        self.credentials.clone()
+    /// The credentials and tokens for a port that the command opens. By default they are those of `up`.
+    pub(crate) fn protection(
+        &self,
+        tokens: TokenArgs,
+    ) -> anyhow::Result<(Option<PathBuf>, TokenArgs)> {
+        let worker = self.dir().as_deref().map(worker_in).transpose()?;
+        let file = |option| worker.as_ref()?.option(option).ok().map(PathBuf::from);
+        Ok(match &self.credentials {
+            Some(given) => (Some(given.clone()), tokens),
+            None => (
+                file("--credentials"),
+                tokens.or_files(file("--token-file"), file("--admin-token-file")),
+            ),
+        })
     }
 
     /// Connects to the cluster, and runs a command on it.
@@ -79,12 +91,45 @@ impl ClusterArgs {
         awaits_start: bool,
         command: impl AsyncFnOnce(&Cluster) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let addresses = if let (Some(log), Some(store)) = (self.log, self.store) {
-            Addresses { log, store, credentials: self.credentials }
-        } else {
-            let manifest = Manifest::running(&self.dir)?;
-            Addresses::of(manifest.with_role(Role::Worker).next().context("it has no workers")?)?
-        };
+        self.block_on(async { command(&self.connect(awaits_start).await?).await })
+    }
+
+    pub(crate) async fn connect(&self, awaits_start: bool) -> anyhow::Result<Cluster> {
+        const SILENCE: &str = "the log does not answer, or has no checkpoint yet";
+        let addresses = self.addresses()?;
+        let mut connecting = std::pin::pin!(Cluster::connect(&addresses));
+        loop {
+            match timeout(TUNING.remote.connect_timeout, &mut connecting).await {
+                Ok(cluster) => return cluster,
+                Err(_) if awaits_start => tracing::info!("waiting, because {SILENCE}"),
+                Err(_) => anyhow::bail!(SILENCE),
+            }
+        }
+    }
+
+    /// Ends once `up` has restarted with its log on other ports.
+    pub(crate) async fn moved(&self) {
+        let log = || self.addresses().ok().map(|it| it.log);
+        let known = log();
+        while log().is_none_or(|now| Some(now) == known) {
+            sleep(TUNING.backup.interval).await;
+        }
+    }
+
+    fn addresses(&self) -> anyhow::Result<Addresses> {
+        match self.log.clone().zip(self.store.clone()) {
+            Some((log, store)) => {
+                Ok(Addresses { log, store, credentials: self.credentials.clone() })
+            }
+            None => Addresses::of(&worker_in(&self.dir)?),
+        }
+    }
+
+    /// Runs a command that [connects](Self::connect) by itself.
+    pub(crate) fn block_on<T>(
+        &self,
+        command: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
         let mut builder = Builder::new_multi_thread();
         if self.has_few_threads {
             builder.worker_threads(TUNING.remote.threads);
@@ -92,20 +137,14 @@ impl ClusterArgs {
         }
         let runtime =
             builder.thread_stack_size(Engine::DECODER_STACK_BYTES).enable_all().build()?;
-        let outcome = runtime.block_on(async {
-            const SILENCE: &str = "the log does not answer, or has no checkpoint yet";
-            let mut connecting = std::pin::pin!(Cluster::connect(&addresses));
-            loop {
-                match timeout(TUNING.remote.connect_timeout, &mut connecting).await {
-                    Ok(cluster) => return command(&cluster?).await,
-                    Err(_) if awaits_start => tracing::info!("waiting, because {SILENCE}"),
-                    Err(_) => anyhow::bail!(SILENCE),
-                }
-            }
-        });
+        let outcome = runtime.block_on(command);
         runtime.shutdown_background();
         outcome
     }
+}
+
+fn worker_in(dir: &Path) -> anyhow::Result<Process> {
+    Manifest::running(dir)?.with_role(Role::Worker).next().cloned().context("it has no workers")
 }
 
 pub(crate) struct Addresses {
@@ -158,7 +197,13 @@ impl Cluster {
     pub(crate) async fn connect(addresses: &Addresses) -> anyhow::Result<Self> {
         let log = addresses.connect_log().await?;
         let (follower, mut control) = watch::channel(ControlLog::default());
-        tokio::spawn(epochwright_gateway::follow_control(Arc::clone(&log), follower));
+        let following = epochwright_gateway::follow_control(Arc::clone(&log), follower.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = following => {}
+                () = follower.closed() => {}
+            }
+        });
         control.wait_for(|control| control.checkpoint().is_some()).await?;
         Ok(Self { log, control, store: addresses.store.clone() })
     }

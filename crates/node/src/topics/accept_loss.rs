@@ -1,7 +1,7 @@
 //! The `accept-loss` command, by which an operator gives up events that the log has lost.
 
 use anyhow::Context;
-use epochwright_cluster::TopicRecord;
+use epochwright_cluster::{Loss, TopicRecord};
 use epochwright_log::LogError;
 
 use super::{Survey, Topic};
@@ -20,7 +20,10 @@ pub(crate) fn run(Args { topic: name, cluster }: Args) -> anyhow::Result<()> {
     cluster.run(async |cluster| {
         let topic = cluster.topic(&name);
         let record = through_outage(|| topic.survey()).await?.record;
-        if record.with_context(|| format!("there is no topic `{name}`"))?.loss.is_none() {
+        let record = record.with_context(|| format!("there is no topic `{name}`"))?;
+        let topics = cluster.log.topics();
+        let given_up = through_outage(|| topics.accept_gaps(&name)).await?;
+        if record.loss.is_none() && given_up == 0 {
             eprintln!("`{name}` has lost no events.");
             return Ok(());
         }
@@ -37,16 +40,21 @@ async fn accept(topic: Topic<'_>) -> Result<bool, LogError> {
     if ledger.get(topic.name).is_none() {
         return topic.propose(&ledger, ledger.change(topic.name, Some(old))).await.map(|()| true);
     }
-    let mut record = incarnation.map(|incarnation| TopicRecord::new(incarnation, &bounds));
+    let Some(incarnation) = incarnation else {
+        // Only a topic that exists has a record, in which the loss is remembered.
+        return topic.log.topics().publish(topic.name, &[]).await.map(|_| true);
+    };
+    let mut record = TopicRecord::new(incarnation, &bounds);
+    record.follows_loss = old.follows_loss || old.loss == Some(Loss::Replaced);
     // An older copy of the topic must not bring back what was dropped.
-    if let Some(record) = record.as_mut().filter(|it| it.incarnation == old.incarnation) {
+    if incarnation == old.incarnation {
         for ((start, old), kept) in record.starts.iter_mut().zip(old.starts).zip(&bounds) {
             if old.0 >= kept.start {
                 *start = if old.0 <= kept.end { old } else { (kept.end, None) };
             }
         }
     }
-    let mut change = ledger.change(topic.name, record);
+    let mut change = ledger.change(topic.name, Some(record));
     change.accepts_loss = true;
     topic.propose(&ledger, change).await.map(|()| true)
 }

@@ -44,6 +44,7 @@ impl MemoryArgs {
         settings.retention.repeat_bytes = settings.retention.repeat_bytes.min(limit / 32);
         settings.retention.decoded_bytes = settings.retention.decoded_bytes.min(limit / 16);
         settings.unsaved_bytes = settings.unsaved_bytes.min(limit / 12);
+        settings.unsaved_cut_bytes = settings.unsaved_cut_bytes.min(limit as u64 / 12);
         settings.unconfirmed_bytes = settings.unconfirmed_bytes.min(limit / 32);
         settings.read_ahead_bytes = settings.read_ahead_bytes.min(limit / 128);
         settings.fetch_bytes = settings.fetch_bytes.min(limit / 256);

@@ -7,6 +7,7 @@
 //! view already has a quarantine decision. SIGKILL cannot be caught, so the next start finds the
 //! call in a `crash_marker` instead. If the call itself sends that signal, the `exit_trap` shows it.
 //! Each of the other `threads` has a mark that tells whether the application started it.
+//! A run that hangs on a guess is first given to the `interrupter`.
 //!
 //! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
 
@@ -14,6 +15,7 @@ mod charges;
 mod crash_handlers;
 mod crash_marker;
 mod exit_trap;
+mod interrupter;
 mod monitor;
 mod threads;
 mod watchdog;
@@ -21,11 +23,11 @@ mod watchdog;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
-use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
+use epochwright_engine::{Application, FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
 pub(crate) use threads::mark_runtime_threads;
 use tokio::runtime::Handle;
@@ -110,12 +112,15 @@ pub(super) struct CallGuard {
     worker: String,
     limits: Limits,
     log: Arc<dyn Log>,
+    application: Arc<dyn Application>,
     runtime: Handle,
     slot: CallSlot,
     /// See [`Monitor::reached`].
     reach: AtomicU32,
-    /// See [`Monitor::predicted`].
-    is_predicted: AtomicBool,
+    /// How often the run has been [given a guess](Monitor::predicted).
+    guesses: AtomicU32,
+    /// The last run that was told to stop.
+    interrupted: AtomicU64,
     charged: charges::Charges,
     /// The [mark](threads::Mark) of the latest isolated retry.
     retry_mark: AtomicU64,
@@ -130,6 +135,7 @@ impl CallGuard {
         limits: Limits,
         folder: &Path,
         log: Arc<dyn Log>,
+        application: Arc<dyn Application>,
     ) -> Arc<Self> {
         let crash_marker = CrashMarker::open(folder);
         if let Some((_, running)) = crash_marker.read() {
@@ -137,7 +143,7 @@ impl CallGuard {
                 .await;
             crash_marker.leave();
         }
-        let (slot, reach, charged, is_predicted, crash_marker_epochs) = Default::default();
+        let (slot, reach, charged, guesses, interrupted, crash_marker_epochs) = Default::default();
         let runtime = Handle::current();
         Arc::new(Self {
             worker,
@@ -147,7 +153,9 @@ impl CallGuard {
             slot,
             reach,
             charged,
-            is_predicted,
+            guesses,
+            interrupted,
+            application,
             retry_mark: threads::RUNTIME.into(),
             crash_marker,
             crash_marker_epochs,

@@ -94,7 +94,7 @@ impl Monitor for CallMonitor {
             self.has_left_crash_marker.set(true);
         }
         self.guard.reach.store(0, Relaxed);
-        self.guard.is_predicted.store(false, Relaxed);
+        self.guard.guesses.store(0, Relaxed);
         self.guard.slot.enter(self.runs.get(), running);
         IN_APPLICATION.set(true);
     }
@@ -116,7 +116,11 @@ impl Monitor for CallMonitor {
     }
 
     fn predicted(&self) {
-        self.guard.is_predicted.store(true, Relaxed);
+        self.guard.guesses.store(self.guard.guesses.load(Relaxed) + 1, Relaxed);
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.guard.is_interrupted()
     }
 
     fn repeat_one_in(&self) -> u32 {

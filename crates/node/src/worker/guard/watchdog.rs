@@ -21,6 +21,7 @@ use epochwright_engine::Running;
 use nix::sys::signal::{Signal, raise};
 use nix::unistd::{SysconfVar, sysconf};
 
+use super::interrupter::{Interrupter, Used};
 use super::{CallGuard, crash_handlers, report_crash};
 use crate::health::HealthReporter;
 use crate::tuning::TUNING;
@@ -76,14 +77,20 @@ impl Pulse {
 
 pub(super) fn start(guard: Arc<CallGuard>, health: HealthReporter) -> anyhow::Result<()> {
     let stat = File::open("/proc/thread-self/stat").context("a worker needs Linux's /proc")?;
+    let interrupter = Interrupter::start(Arc::clone(&guard))?;
     thread::Builder::new().name("watchdog".into()).spawn(move || {
-        let (running, crash_kind) = watch(&guard, &stat, &health);
+        let (running, crash_kind) = watch(&guard, &stat, &health, interrupter);
         report_and_restart(guard, running, crash_kind)
     })?;
     Ok(())
 }
 
-fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, CrashKind) {
+fn watch(
+    guard: &CallGuard,
+    stat: &File,
+    health: &HealthReporter,
+    mut interrupter: Interrupter,
+) -> (Running, CrashKind) {
     let mut pulse = Pulse::default();
     let (mut last_run, mut slow_run) = (0, None);
     loop {
@@ -112,6 +119,7 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
         let before = std::mem::replace(used, usage.cpu - opening.cpu + *slept);
         guard.charged.add(running.request, used.saturating_sub(before));
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
+        interrupter.tick(run, running, Used { cpu: usage.cpu - opening.cpu, mib: grown_mib });
         let crash_kind = if *used > *guard.limits.call_time {
             CrashKind::Hung
         } else if grown_mib > guard.limits.call_memory {
@@ -136,7 +144,9 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
 /// process ID stays the same, so no supervisor is needed.
 fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: CrashKind) {
     let crash_report = guard.slot.crash_report(running, crash_kind, &guard.worker);
-    let (reach, was_predicted) = (guard.reach.load(Relaxed), guard.is_predicted.load(Relaxed));
+    // A run that is merely long needs its guesses, or it would find one entity at a time.
+    let reach = guard.reach.load(Relaxed);
+    let was_predicted = guard.guesses.load(Relaxed) > 0 && (reach == 0 || guard.is_interrupted());
     let crash_report = CrashReport { reach, was_predicted, ..crash_report };
     let (done, reported) = mpsc::channel();
     // Report on a new thread, because the call may hold any lock.

@@ -8,7 +8,10 @@
 //! large at the next checkpoint, the cluster takes no input until it is small again, or it has
 //! waited too long. Checkpoints go on, since only they free what has been merged.
 
-use tokio::time::Instant;
+use std::pin::pin;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use crate::tuning::TUNING;
 
@@ -18,8 +21,9 @@ pub(super) struct Backlog {
     /// The worker's live state at the last checkpoint.
     live_bytes: u64,
     overdue_since: Option<Instant>,
-    /// The jobs whose last step failed. Calls do not wait for those, since they may fail for long.
-    pub(super) failing_jobs: usize,
+    /// The jobs whose step hangs, or whose last one hung or failed. Calls do not wait for those, since
+    /// that may go on for long.
+    failing_jobs: usize,
 }
 
 impl Backlog {
@@ -53,6 +57,27 @@ impl Backlog {
 
     pub(super) fn stops_input(&self) -> bool {
         self.overdue_since.is_some() && self.failing_jobs == 0
+    }
+}
+
+/// Runs a step of a compaction, and keeps the count of failing jobs.
+pub(super) async fn watch_step<T, E>(
+    backlog: &watch::Sender<Backlog>,
+    is_failing: &mut bool,
+    step: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
+    let mut note = |fails| {
+        let failed = std::mem::replace(is_failing, fails);
+        backlog.send_modify(|it| {
+            it.failing_jobs = it.failing_jobs + usize::from(fails) - usize::from(failed)
+        });
+    };
+    let mut step = pin!(step);
+    let outcome = timeout(TUNING.pacing.hanging_step, &mut step).await;
+    note(!matches!(outcome, Ok(Ok(_))));
+    match outcome {
+        Ok(prompt) => prompt,
+        Err(_) => step.await,
     }
 }
 
@@ -104,6 +129,18 @@ mod tests {
         assert!(!backlog.stops_input());
         (0..2).for_each(|_| backlog.add(LIVE, 5 * LIVE, LIVE));
         assert!(backlog.stops_input());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn input_does_not_wait_for_a_compaction_that_waits_for_a_slow_object() {
+        let backlog = watch::Sender::new(Backlog::default());
+        backlog.send_modify(|it| (0..2).for_each(|_| it.add(LIVE, 5 * LIVE, LIVE)));
+        let mut is_failing = false;
+        let hanging = watch_step::<(), ()>(&backlog, &mut is_failing, std::future::pending());
+        assert!(timeout(TUNING.pacing.backlog_timeout / 2, hanging).await.is_err());
+        assert!(!backlog.borrow().stops_input());
+        watch_step::<(), ()>(&backlog, &mut is_failing, async { Ok(()) }).await.unwrap();
+        assert!(backlog.borrow().stops_input());
     }
 
     #[test]

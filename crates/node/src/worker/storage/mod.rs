@@ -110,19 +110,24 @@ impl Storage {
     ///
     /// A store takes the writes of one object in turn, and in a stall all workers test at once. With one
     /// name, the tests of a large cluster would queue up until the store answered nothing else.
+    ///
+    /// `store` must be the client that saves checkpoints, so that only its name tells a test from an upload.
+    /// `reader` must be another, as for the [probe](Self::probe).
     pub(super) fn write_test(
         &self,
         store: Arc<dyn ObjectStore>,
+        reader: Arc<dyn ObjectStore>,
     ) -> impl Fn(u64) -> BoxFuture<'static, bool> + Clone + Send + use<> {
         let (inbox, own) = (self.inbox.clone(), rand::random::<u8>());
         move |bytes| {
-            let (store, end) = (Arc::clone(&store), CLUSTER_TUNING.detection.test_bytes);
+            let (store, reader) = (Arc::clone(&store), Arc::clone(&reader));
+            let end = CLUSTER_TUNING.detection.test_bytes;
             let is_large = bytes as usize > end;
             let name =
                 if is_large { TEST_OBJECT.into() } else { format!("{TEST_OBJECT}-{own:02x}") };
             let testing = AbortOnDropHandle::new(inbox.runtime().spawn(async move {
                 store.put(&name, vec![0; end.max(bytes as usize)].into()).await.is_ok()
-                    && store.get(&name, Part::Last(end as u64)).await.is_ok()
+                    && reader.get(&name, Part::Last(end as u64)).await.is_ok()
             }));
             testing.map(|passed| passed.unwrap_or(false)).boxed()
         }

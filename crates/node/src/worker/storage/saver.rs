@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout_at};
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, watch_step};
 use super::pacer::Pacer;
 use super::retry::Retry;
 use crate::tuning::TUNING;
@@ -94,16 +94,24 @@ impl Saver {
     pub(super) async fn scrub(&self, writer: &Writer) {
         let (tuning, workers) = (&TUNING.store, u32::from(self.view.placement.workers));
         let (mut scrub, mut told) = (writer.scrub(rand::random::<u32>() as usize), None);
-        let (mut next_step, mut next_round) = (Instant::now(), Instant::now());
+        let (mut next_step, mut round_began, mut is_resting) =
+            (Instant::now(), Instant::now(), false);
         loop {
-            if next_step <= Instant::now() {
-                let step = scrub.step().await.unwrap_or_default();
-                let reading = Duration::from_secs_f64(step.bytes as f64 / tuning.scrub_rate);
-                next_step = Instant::now() + reading.max(tuning.scrub_request_gap) * workers;
-                if step.ends_round {
-                    next_step = next_step.max(next_round);
-                    next_round = next_step + self.pacer.by_age(tuning.scrub_round_gap);
+            if is_resting {
+                let usual = self.pacer.by_age(tuning.scrub_round_gap);
+                let gap = if scrub.has_suspects() { tuning.scrub_round_gap[0] } else { usual };
+                if round_began.elapsed() >= gap {
+                    (round_began, is_resting) = (Instant::now(), false);
+                } else {
+                    next_step = next_step.max(Instant::now() + tuning.scrub_round_gap[0] / 8);
                 }
+            }
+            if next_step <= Instant::now() && !is_resting {
+                let step = scrub.step().await.unwrap_or_default();
+                let bytes = step.bytes + scrub.mend().await.unwrap_or_default();
+                let reading = Duration::from_secs_f64(bytes as f64 / tuning.scrub_rate);
+                next_step = Instant::now() + reading.max(tuning.scrub_request_gap) * workers;
+                is_resting = step.ends_round;
                 if step.met_damage {
                     self.metrics.found_damage();
                 }
@@ -234,12 +242,7 @@ async fn compact(
     rest(&backlog, || pacer(&job).before_merging(job.step_bytes())).await;
     let mut is_failing = false;
     loop {
-        let step = job.step().await;
-        let was_failing = std::mem::replace(&mut is_failing, step.is_err());
-        backlog.send_modify(|it| {
-            it.failing_jobs = it.failing_jobs + usize::from(is_failing) - usize::from(was_failing);
-        });
-        match step {
+        match watch_step(&backlog, &mut is_failing, job.step()).await {
             Ok(None) => return,
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);

@@ -1,0 +1,73 @@
+//! Stops a run that does not end on a guess, before that costs a recovery.
+//!
+//! A function that ends on every real state may loop on a predicted row or on a guessed result. Stopping such
+//! a run loses nothing: the engine fetches what it has touched, and runs it again on that.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use epochwright_engine::{FunctionId, Running};
+
+use super::CallGuard;
+
+/// A run is stopped once it has used this part of a limit since its last guess.
+const PART: u32 = 4;
+/// For this long afterwards, the function's runs get only one tick of the watchdog after a guess.
+const IMPATIENCE: Duration = Duration::from_secs(60);
+
+/// What a run has used.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Used {
+    pub(super) cpu: Duration,
+    pub(super) mib: u64,
+}
+
+pub(super) struct Interrupter {
+    guard: Arc<CallGuard>,
+    /// To a thread of its own, since the application may wait for a lock that the run holds.
+    requests: mpsc::SyncSender<()>,
+    /// A run with its number of guesses, and what it had used when that was first seen.
+    last_guess: ((u64, u32), Used),
+    /// When a run of each function last used up its part.
+    stopped: BTreeMap<Option<FunctionId>, Instant>,
+}
+
+impl Interrupter {
+    pub(super) fn start(guard: Arc<CallGuard>) -> std::io::Result<Self> {
+        let ((requests, asked), shared) = (mpsc::sync_channel(1), Arc::clone(&guard));
+        std::thread::Builder::new().name("interrupter".into()).spawn(move || {
+            asked.iter().for_each(|()| shared.application.interrupt(&|| shared.is_interrupted()));
+        })?;
+        Ok(Self { guard, requests, last_guess: Default::default(), stopped: BTreeMap::new() })
+    }
+
+    /// Takes each tick of a long run. It asks again and again, since a function may catch what stops it.
+    pub(super) fn tick(&mut self, run: u64, Running { function, .. }: Running, used: Used) {
+        let guesses = self.guard.guesses.load(Relaxed);
+        if self.last_guess.0 != (run, guesses) || guesses == 0 {
+            self.last_guess = ((run, guesses), used);
+            return;
+        }
+        let (before, limits) = (self.last_guess.1, self.guard.limits);
+        if used.cpu - before.cpu > *limits.call_time / PART
+            || used.mib.saturating_sub(before.mib) > limits.call_memory / u64::from(PART)
+        {
+            self.stopped.insert(function, Instant::now());
+        }
+        if self.stopped.get(&function).is_some_and(|at| at.elapsed() < IMPATIENCE)
+            && used.cpu > before.cpu
+        {
+            self.guard.interrupted.store(run, SeqCst);
+            let _ = self.requests.try_send(());
+        }
+    }
+}
+
+impl CallGuard {
+    pub(super) fn is_interrupted(&self) -> bool {
+        let run = self.interrupted.load(SeqCst);
+        run != 0 && run == self.slot.run.load(Relaxed)
+    }
+}
