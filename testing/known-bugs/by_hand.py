@@ -62,3 +62,13 @@ class Client:
             time.sleep(0.1)
         times = [began, *(it for it in self.commits if it > began), time.time()]
         return max(b - a for a, b in zip(times, times[1:]))
+
+def pause_after(cluster: Cluster, function: str, args: dict[str, int], limit: float) -> float:
+    """Calls a box's function, and returns the longest pause in another client's commits. It watches for 2 s more than `limit`."""
+    client = Client(cluster, ("box", "add", {}))
+    until(lambda: len(client.commits) > 3, "no call committed")
+    began = time.time()
+    threading.Thread(target=cluster.insist, args=("box", "bad", function, args), daemon=True).start()
+    time.sleep(limit + 2)
+    times = [began, *(it for it in client.commits if it > began), time.time()]
+    return max(b - a for a, b in zip(times, times[1:]))

@@ -1,7 +1,7 @@
 """Promise: a committed call survives crashes and the loss of one log replica's disk.
 
 One replica is down. The other two crash, and one of them goes back together with its note in memory, as a restored machine does.
-It goes on with the replica that is behind, while the only intact one is away."""
+It goes on with the replica that is behind, while the only intact one is away. That one crashed before it had noted the commit."""
 import glob, os, signal, subprocess, time
 from replicated import Replicated
 from rig import could_not_run, kill, verdict
@@ -28,6 +28,7 @@ with Replicated() as cluster:
     cluster.kill("log-0", "log-1", *cluster.named("worker", "coordinator", "gateway"))
     if not holds("log-1", "only-on-two"):
         could_not_run("the deposit is not in the log as it was sent")
+    os.remove(f"{cluster.nodes['log-1']['data_dir']}/committed")
     # In place, since a replica can tell a copy of its folder.
     for path in filter(os.path.isfile, glob.glob(f"{folder}.old/**", recursive=True)):
         with open(folder + path.removeprefix(f"{folder}.old"), "wb") as file:

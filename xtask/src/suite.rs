@@ -7,7 +7,7 @@ use anyhow::ensure;
 use epochwright_infra::{ceph, kafka, tools};
 
 use crate::jobs::{self, Job, Pool};
-use crate::{known_bugs, programs, python, typescript};
+use crate::{known_bugs, mutants, programs, python, typescript};
 
 /// Jobs start in the order of the first of these that their names begin with, and others last. Long
 /// jobs come early, so that none is left to run alone at the end. Kafka's tests are the most
@@ -40,6 +40,15 @@ pub(crate) struct Suite {
 impl Suite {
     pub(crate) fn run(&self) -> anyhow::Result<()> {
         let started = Instant::now();
+        require_component("fmt", "rustfmt")?;
+        require_component("clippy", "clippy")?;
+        // Each is also one of the jobs, so a failure here hides no other.
+        if self.only.is_empty() {
+            let results = [jobs::run(checks_of_text()?), mutants::check_edits(".".as_ref())];
+            for error in results.into_iter().filter_map(Result::err) {
+                println!("\nThis run will fail, because {error:#}\n");
+            }
+        }
         let mut all = self.prepare()?;
         let preparing = started.elapsed();
         if !self.only.is_empty() {
@@ -54,8 +63,6 @@ impl Suite {
 
     /// Builds and installs what the jobs share, and returns them.
     fn prepare(&self) -> anyhow::Result<Vec<Job>> {
-        require_component("fmt", "rustfmt")?;
-        require_component("clippy", "clippy")?;
         let installing = (!self.quick).then(|| std::thread::spawn(install_tools));
         let programs = programs::build("");
         installing.map(|it| it.join().expect("installing does not panic")).transpose()?;
@@ -67,11 +74,10 @@ impl Suite {
         };
         let cargo = |pool, line| Job::new(format!("cargo {line}"), pool, "cargo").with(line);
         let mut all = vec![
-            cargo(Pool::Timed, "fmt --all --check"),
             cargo(Pool::Cargo, "clippy --workspace --all-targets --locked -- -D warnings"),
             cargo(Pool::Cargo, "test --workspace --locked --no-fail-fast --doc"),
-            task(Pool::Timed, "links"),
         ];
+        all.extend(checks_of_text()?);
         all.extend(python::jobs(&programs, self.quick)?);
         all.extend(programs.iter().map(|program| program.quick_tests()));
         if !self.quick {
@@ -89,6 +95,14 @@ impl Suite {
         all.push(task(Pool::Cargo, "product"));
         Ok(all)
     }
+}
+
+/// The jobs that need no build, and take seconds.
+fn checks_of_text() -> anyhow::Result<Vec<Job>> {
+    Ok(vec![
+        Job::new("cargo fmt --all --check", Pool::Timed, "cargo").with("fmt --all --check"),
+        Job::new("xtask links", Pool::Timed, std::env::current_exe()?).with("--prepared links"),
+    ])
 }
 
 fn install_tools() -> anyhow::Result<()> {

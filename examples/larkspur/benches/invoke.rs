@@ -40,6 +40,10 @@ impl Scope for Fixture {
         }
     }
 
+    fn exists(&mut self) -> Result<bool, Stop> {
+        unreachable!("only an index asks")
+    }
+
     fn delete(&mut self) {
         unreachable!()
     }

@@ -233,6 +233,7 @@ impl Drop for Cluster {
         if std::thread::panicking() {
             let logs = self.manifest.processes.iter().map(|process| process.log_file.clone());
             for log in logs.chain([self.dir.join("up.log")]) {
+                crate::keep_log(&log);
                 eprintln!("{}", ceph::log_summary(&log));
             }
         }

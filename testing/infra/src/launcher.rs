@@ -34,18 +34,19 @@ impl Launcher {
 
 fn answer(question: LauncherRequest) -> anyhow::Result<()> {
     match question {
-        LauncherRequest::Prepare { tools, dir, gateways } => {
+        LauncherRequest::Prepare { tools, dir, gateways, key_file } => {
             let tools = std::path::absolute(tools.map_or_else(tools::default_dir, PathBuf::from))?;
             ceph::install(&tools)?;
+            let keys = ceph::Keys::read(key_file.as_deref())?;
             let (tools, store) =
-                (tools.display().to_string(), ceph::store_address(&gateways, &dir)?);
+                (tools.display().to_string(), ceph::store_address(&gateways, &dir, keys.as_ref())?);
             println!("{}", serde_json::to_string(&Prepared { tools, store })?);
         }
         LauncherRequest::IsLogComplete { peers } => {
             ensure!(replicas::kafka_caught_up(&peers), "a log replica is missing or behind");
         }
-        LauncherRequest::IsStoreComplete { tools, dir, monitors } => {
-            let cli = ceph::CephCli::open(&tools, &dir, &monitors)?;
+        LauncherRequest::IsStoreComplete { tools, dir, monitors, key_file } => {
+            let cli = ceph::CephCli::open(&tools, &dir, &monitors, key_file.as_deref())?;
             ensure!(cli.has_all_replicas(), "a store replica is missing");
         }
     }

@@ -9,6 +9,7 @@ pub mod ceph;
 mod cluster;
 mod daemon;
 mod disk;
+mod failure;
 pub mod kafka;
 mod launcher;
 mod lease;
@@ -20,6 +21,7 @@ use std::time::Duration;
 pub use cluster::Cluster;
 pub use daemon::{Daemon, Spawned};
 pub use disk::downtime::{await_stop, hide_changes};
+pub use failure::keep_log;
 pub use launcher::Launcher;
 pub use lease::Lease;
 

@@ -30,7 +30,8 @@ pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
     let store = option(Role::Store, "--monitors").zip(option(Role::Store, "--tools"));
     log && store.is_none_or(|(monitors, tools)| {
         let monitors: Vec<SocketAddr> = monitors.split(',').flat_map(str::parse).collect();
-        CephCli::open(tools.as_ref(), dir, &monitors).is_ok_and(|cli| all_caught_up(&cli))
+        let key_file = option(Role::Store, "--key-file").map(Path::new);
+        CephCli::open(tools.as_ref(), dir, &monitors, key_file).is_ok_and(|cli| all_caught_up(&cli))
     })
 }
 

@@ -61,3 +61,10 @@ async fn play(world: Rc<World>) {
 fn a_service_that_is_flaky_for_all_evicts_nobody() {
     assert_eq!(crate::survey_of(flaky, 0..24, usize::MAX).failures, Default::default());
 }
+
+/// A known issue: see `journal/bugs/K48.md`.
+#[test]
+#[should_panic(expected = "caused an eviction")]
+fn a_log_that_nearly_always_fails_evicts_nobody() {
+    assert_eq!(flaky(4_208_348, false).failure, None);
+}

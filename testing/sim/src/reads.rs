@@ -130,3 +130,45 @@ impl World {
             .map_or(Ok(()), |_| Err("a read got two replies".into()))
     }
 }
+
+#[test]
+fn reads_in_a_long_outage_of_the_store_leave_the_room_for_cuts_to_the_calls() {
+    use crate::{nemesis, network::NetworkFault, scenario};
+
+    let configure = |world: &mut World| {
+        (world.config.workers, world.config.work_factor) = (1, 1);
+        world.config.settings = Default::default();
+        world.config.settings.unsaved_cut_bytes = 2 << 20;
+        world.config.log_latency = Duration::from_micros(300);
+        world.size.set(1);
+        world.bad_calls = Default::default();
+    };
+    let play = async |world: Rc<World>| {
+        nemesis::resize(&world, 1);
+        world.start_coordinator(0);
+        scenario::settle(&world).await;
+        world.scheduler.sleep(Duration::from_secs(2)).await;
+        world.network.borrow_mut().troubles.push(NetworkFault::ReadOnlyStore(Node::Store));
+        let read = Vec::from_iter(world.application.audit().take(1));
+        let epoch = || world.log.borrow().control.last_cut().unwrap().epoch;
+        for _ in 0..4 {
+            for _ in 0..5000 {
+                world.send_reads(&read);
+                world.scheduler.sleep(Duration::from_millis(2)).await;
+            }
+            let _watchdog = scenario::start_watchdog(&world, Duration::from_secs(10));
+            world
+                .act_as_client(epoch() as usize, world.scheduler.now() + Duration::from_secs(1))
+                .await;
+        }
+        assert!(epoch() > 15_000, "only {} epochs", epoch());
+        assert!(world.checker.borrow().reads.iter().all(|read| read.reply.is_some()));
+        world.kill_worker(0, true);
+        world.network.borrow_mut().troubles.clear();
+        nemesis::resize(&world, 1);
+        scenario::settle(&world).await;
+        scenario::audit(&world).await;
+        scenario::conclude(&world).await;
+    };
+    assert_eq!(crate::simulate(0, false, configure, play).failure, None);
+}

@@ -94,6 +94,8 @@ impl RunConfig {
                 idle_checkpoint_gap: millis(rng, &[1000, 30_000]),
                 unsaved_bytes: pick(rng, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
                 unsaved_time: millis(rng, &[5, 200, 20_000, 20_000]),
+                // Otherwise no run would write enough to reach the limit on time.
+                unsaved_output_bytes: 0,
                 inline_output_bytes: pick(rng, &[0, 0, 600, usual.inline_output_bytes]),
                 trim_gap: millis(rng, &[0, 200, 2000]),
                 retention: Retention {

@@ -196,3 +196,37 @@ fn no_worker_holds_up_the_others_for_long_and_an_outage_evicts_nobody() {
 fn a_reader_that_cannot_append_its_screened_batch_is_evicted() {
     assert_eq!(stalls(881_026, false).failure, None);
 }
+
+#[test]
+fn calls_commit_through_minutes_without_a_checkpoint_and_a_crash_at_their_end() {
+    let configure = |world: &mut World| {
+        (world.config.workers, world.config.latency) = (3, Duration::from_millis(5));
+        world.config.settings = Default::default();
+        world.audits_fail.set(Some(false));
+        world.size.set(3);
+        world.bad_calls = worker::BadCalls::default();
+    };
+    let play = async |world: Rc<World>| {
+        nemesis::resize(&world, 3);
+        world.start_coordinator(0);
+        scenario::settle(&world).await;
+        world.scheduler.sleep(Duration::from_secs(2)).await;
+        world.network.borrow_mut().troubles.push(NetworkFault::ReadOnlyStore(Node::Store));
+        let end = world.scheduler.now() + Duration::from_secs(180);
+        for number in (0..).take_while(|_| world.scheduler.now() < end) {
+            let _watchdog = scenario::start_watchdog(&world, Duration::from_secs(10));
+            let call = Some(world.application.random_call(&mut world.rng.borrow_mut()));
+            world
+                .send_until_answered(vec![ClientRequest { id: format!("call-{number}"), call }])
+                .await;
+        }
+        (0..3).for_each(|worker| world.kill_worker(worker, true));
+        world.network.borrow_mut().troubles.clear();
+        nemesis::resize(&world, 3);
+        let _watchdog = scenario::start_watchdog(&world, MAX_PAUSE);
+        scenario::settle(&world).await;
+        scenario::audit(&world).await;
+        scenario::conclude(&world).await;
+    };
+    assert_eq!(crate::simulate(0, false, configure, play).failure, None);
+}

@@ -70,7 +70,15 @@ mod tests {
     }
 
     fn with_standbys_for(seconds: u64, strike: impl AsyncFn(&Rc<World>) + Copy + 'static) {
-        for seed in 0..4 {
+        with_seeds(0..4, seconds, strike);
+    }
+
+    fn with_seeds(
+        seeds: std::ops::Range<u64>,
+        seconds: u64,
+        strike: impl AsyncFn(&Rc<World>) + Copy + 'static,
+    ) {
+        for seed in seeds {
             let configure = |world: &mut World| {
                 world.config = RunConfig {
                     workers: WORKERS,
@@ -251,6 +259,60 @@ mod tests {
             lose(world, &[1]).await;
             lose(world, &[4]).await;
             slow.slowdown.set(1);
+        });
+    }
+
+    #[test]
+    fn a_zone_that_is_cut_off_link_by_link_takes_only_its_own_workers() {
+        let digits = (0..256).map(|n| [1, 4, 16, 64].map(|unit| n / unit % 4));
+        for order in digits.filter(|order| (0..4).all(|place| order.contains(&place))) {
+            with_standbys_for(4, async move |world| {
+                // The second coordinator is in the lost zone, and keeps the log.
+                world.start_coordinator(1);
+                world.sleep_random(500..1000).await;
+                let zone = world.below(3);
+                let (lost, kept): (Vec<_>, Vec<_>) = (0..WORKERS).partition(|it| it % 3 == zone);
+                for outside in order.map(|place| Node::Worker(kept[place])) {
+                    let inside =
+                        lost.iter().copied().map(Node::Worker).chain([Node::Coordinator(1)]);
+                    let links = inside.flat_map(|it| [(it, outside), (outside, it)]);
+                    let cuts = links.map(|(from, to)| NetworkFault::BrokenLink(from, to));
+                    world.network.borrow_mut().troubles.extend(cuts);
+                    world.sleep_random(200..550).await;
+                }
+                while members(world).iter().any(|it| lost.contains(it)) {
+                    assert!(kept.iter().all(|it| members(world).contains(it)), "{order:?}");
+                    world.sleep_random(1..5).await;
+                }
+                assert_eq!(members(world).len(), kept.len(), "{order:?}");
+                await_swap(world, kept.len()).await;
+            });
+        }
+    }
+
+    #[test]
+    fn single_links_of_a_zone_may_fail_in_any_order() {
+        with_seeds(0..60, 4, async |world| {
+            // The second coordinator is in the lost zone, and keeps the log.
+            world.start_coordinator(1);
+            world.sleep_random(500..1000).await;
+            let zone = world.below(3);
+            let (lost, kept): (Vec<_>, Vec<_>) = (0..WORKERS).partition(|it| it % 3 == zone);
+            let [inside, outside] = [(&lost, 1), (&kept, 0)].map(|(workers, coordinator)| {
+                let workers = workers.iter().copied().map(Node::Worker);
+                Vec::from_iter(workers.chain([Node::Coordinator(coordinator)]))
+            });
+            let pairs = inside.iter().flat_map(|a| outside.iter().map(|b| [(*a, *b), (*b, *a)]));
+            let mut links = Vec::from_iter(pairs.flatten());
+            let gap = world.millis(100..2000) / links.len() as u32;
+            while !links.is_empty() || members(world).iter().any(|it| lost.contains(it)) {
+                if !links.is_empty() {
+                    let (from, to) = links.swap_remove(world.below(links.len()));
+                    world.network.borrow_mut().troubles.push(NetworkFault::BrokenLink(from, to));
+                }
+                world.scheduler.sleep(gap).await;
+                assert!(kept.iter().all(|it| members(world).contains(it)), "{gap:?} apart");
+            }
         });
     }
 

@@ -148,6 +148,14 @@ impl Mutants {
     }
 }
 
+/// Fails if a bug's edits no longer apply to the sources under `root`.
+pub(crate) fn check_edits(root: &std::path::Path) -> anyhow::Result<()> {
+    let errors = all().filter_map(|(_, mutant)| copy::edit(root, mutant).err());
+    let errors = Vec::from_iter(errors.map(|error| format!("{error:#}")));
+    ensure!(errors.is_empty(), "some bugs cannot be planted: {errors:#?}");
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use std::path::Path;
@@ -157,9 +165,7 @@ mod tests {
     #[test]
     fn every_bug_can_be_planted_in_the_present_sources() {
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-        let errors = all().filter_map(|(_, mutant)| copy::edit(&root, mutant).err());
-        let errors = Vec::from_iter(errors.map(|error| format!("{error:#}")));
-        assert!(errors.is_empty(), "{errors:#?}");
+        check_edits(&root).unwrap();
     }
 
     #[test]

@@ -75,7 +75,7 @@ pub struct Options {
     /// Send one share of the run, counted from 0. The parts wait for each other before the load
     #[arg(long, default_value = "0/1", value_name = "I/N")]
     pub part: Part,
-    /// Save the history, for `bench check`
+    /// Save the history, for `bench check`; without this, only a failed check saves it, in TMPDIR
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// After the set-up, wait until this time before starting the load

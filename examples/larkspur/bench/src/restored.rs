@@ -75,7 +75,8 @@ pub fn check_restored(
     let restored = History { heading: Heading { origin: sender.clock.origin, ..heading }, blocks };
 
     let (mut checker, mut misplaced) = (Checker::new(2, CLOCK_SKEW, false), None);
-    merge(&[original, restored], |part, record| {
+    let histories = [original, restored];
+    merge(&histories, |part, record| {
         let is_after_backup = record.position() > position;
         if part == 0 && (is_after_backup || record.position().is_empty()) {
             return;
@@ -86,9 +87,13 @@ pub fn check_restored(
         }
         checker.push(part, record);
     })?;
+    let verdict = checker.finish();
+    if !verdict.passed || misplaced.is_some() {
+        histories[1].keep_as_evidence();
+    }
     ensure!(
         misplaced.is_none(),
         "the restored cluster knows a later call, or repeats a position of the original: {misplaced:?}"
     );
-    Ok(Restored { kept: kept.len(), lost: lost.len() + untimed.len(), verdict: checker.finish() })
+    Ok(Restored { kept: kept.len(), lost: lost.len() + untimed.len(), verdict })
 }

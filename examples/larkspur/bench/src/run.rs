@@ -84,8 +84,11 @@ pub fn run(
     let report = watcher.during(
         total,
         || reviewed.load(Ordering::Relaxed),
-        || review(&[history], Duration::ZERO, options.timeline, &reviewed),
+        || review(std::slice::from_ref(&history), Duration::ZERO, options.timeline, &reviewed),
     )?;
+    if options.history.is_none() && !report.passed() {
+        history.keep_as_evidence();
+    }
     let [before, after] = &load.readings;
     Ok(Report { breakdown: Breakdown::between(before, after, report.mean_ms()), ..report })
 }

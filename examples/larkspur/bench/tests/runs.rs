@@ -226,3 +226,23 @@ fn parts_are_checked_together_from_their_files() {
     assert!(report.worst_second_commit_share > 0.5, "{report}");
     assert!(check_files(&files[1..], Duration::ZERO, None).is_err());
 }
+
+#[test]
+fn only_a_failed_check_leaves_its_history_behind() {
+    for bug in [None, Some(Bug::LosesCredit)] {
+        let stand_in = StandIn::start(bug);
+        let name = format!("e{:x}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros());
+        let options = Options { run: Some(name.clone()), ..options(&stand_in) };
+        assert_eq!(finish(Workload::AllBuy, &options).passed(), bug.is_none());
+        let files = std::env::temp_dir().read_dir().unwrap().map(|it| it.unwrap().path());
+        let kept = Vec::from_iter(files.filter(|path| {
+            path.extension().is_some_and(|it| it == "history")
+                && String::from_utf8_lossy(&std::fs::read(path).unwrap_or_default()).contains(&name)
+        }));
+        assert_eq!(kept.len(), usize::from(bug.is_some()));
+        for path in &kept {
+            assert!(!check_files(&kept, Duration::ZERO, None).unwrap().passed());
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+}

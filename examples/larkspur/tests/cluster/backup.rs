@@ -281,3 +281,27 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
     let after = format!("/v1/topics/tickets?after={}", cursor.as_str().unwrap());
     assert_eq!(Client::of(&restored, 0).get(&after).status, 410);
 }
+
+#[test]
+fn a_follower_finds_its_cluster_after_a_restart_on_other_ports() {
+    let (dir, mut cluster) = start(&["--workers", "1", "--gateways", "1"]);
+    let place = dir.path().join("backups");
+    let mut follower = Command::new(*LARKSPUR);
+    follower.args(["backup", "--follow", "--dir"]).arg(dir.path()).arg("--to").arg(&place);
+    let mut follower = follower.spawn().unwrap();
+    let finished = || {
+        let files = std::fs::read_dir(&place).into_iter().flatten().flatten();
+        files.filter(|it| it.file_name().to_string_lossy().starts_with("finished-")).count()
+    };
+    let takes_more = |count| {
+        let before = finished();
+        epochwright_local::wait_until(Duration::from_secs(90), || finished() >= before + count)
+    };
+    let goes_on = takes_more(1)
+        && cluster.stop().is_ok()
+        && cluster.start_again(&["--workers", "1", "--gateways", "2"]).is_ok()
+        && takes_more(2);
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert!(goes_on);
+}

@@ -58,6 +58,10 @@ fn a_fixed_file_runs_only_its_new_rows() {
     assert!(import(dir, "c.csv", b"ref,key,amount\n1,di,6\n", own).1.contains("id_reused"));
     assert_eq!(balance(&client, "di"), 5);
 
+    let blank =
+        br#"{"id":"","entity":"wallet","key":"di","function":"deposit","args":{"amount":1}}"#;
+    assert!(import(dir, "c.ndjson", blank, "--name blank").1.contains("`id` is empty"));
+
     for (contents, cause) in [
         (&b"Top-ups\nkey,amount\n"[..], "above the header"),
         (b"\xff\xfek\0e\0y\0", "UTF-8"),
@@ -72,6 +76,111 @@ fn a_fixed_file_runs_only_its_new_rows() {
         let (is_ok, said) = import(dir, "d.csv", contents, march);
         assert!(!is_ok && said.contains(cause), "{said}");
     }
+}
+
+#[test]
+fn no_row_starts_while_a_committed_one_is_missing() {
+    let (dir, cluster) = start(&["--workers", "2", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    let march = &format!("{DEPOSITS} march");
+    assert!(import(dir, "a.csv", b"key,amount\n007,5\nbo,1\n", march).0);
+    let (is_ok, said) = import(dir, "a.csv", b"key,amount\n7,5\nbo,1\ncy,2\n", march);
+    assert!(!is_ok && said.contains("2 refused") && said.contains("lacks a row"), "{said}");
+    assert_eq!(["007", "7", "bo", "cy"].map(|key| balance(&client, key)), [5, 0, 1, 0]);
+    assert!(import(dir, "a.csv", b"key,amount\ncy,2\nbo,1\n007,5\n", march).0);
+    assert_eq!(["007", "7", "bo", "cy"].map(|key| balance(&client, key)), [5, 0, 1, 2]);
+
+    // Adding or dropping --id gives every row another ID.
+    for (name, first, second) in [("a", "--id", "--ignore"), ("b", "--ignore", "--id")] {
+        let rows = format!("ref,key,amount\n1,{name},5\n");
+        let run = |option| {
+            import(dir, "b.csv", rows.as_bytes(), &format!("{DEPOSITS} {name} {option} ref"))
+        };
+        assert!(run(first).0 && !run(second).0);
+        assert_eq!(balance(&client, name), 5);
+    }
+}
+
+#[test]
+fn a_row_with_a_stray_separator_or_quote_is_refused() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    let rows =
+        b"key,amount,note\r\nada,1,234,\r\n\"a\" b,5,\r\nbo,5\r\n\"\"\"a\"\" b\",7,\"x,\r\ny\"\r\n";
+    let (is_ok, said) = import(dir, "a.csv", rows, &format!("{DEPOSITS} a --ignore note"));
+    assert!(!is_ok && said.contains("3 refused") && said.contains("line 2"), "{said}");
+    assert_eq!(
+        ["ada", "a%20b", "bo", "%22a%22%20b"].map(|key| balance(&client, key)),
+        [0, 0, 0, 7]
+    );
+}
+
+#[test]
+fn an_import_that_an_earlier_release_began_goes_on() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    // The IDs of commit fb3f8a36. A refused row took a number too, so there may be a gap.
+    for number in [1, 7] {
+        let id = format!("import:old:46ddecad8395f0bec788beb973646f31:{number}");
+        client.call(&id, "wallet/ada/deposit", r#"{"amount":5}"#);
+    }
+    for _ in 0..2 {
+        let rows = b"key,amount\nada,5\nbo,1\nada,5\nada,5\n";
+        let (is_ok, said) = import(dir, "a.csv", rows, &format!("{DEPOSITS} old"));
+        assert!(is_ok, "{said}");
+        assert_eq!(["ada", "bo"].map(|key| balance(&client, key)), [15, 1]);
+    }
+}
+
+#[test]
+fn another_run_cannot_commit_a_row_a_second_time() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    let row = "46ddecad8395f0bec788beb973646f31:1";
+    let send_late = |name| {
+        client.call(&format!("import:{name}:{row}"), "wallet/ada/deposit", r#"{"amount":5}"#);
+    };
+    // A run of commit fb3f8a36 has the same file.
+    assert!(import(dir, "a.csv", b"key,amount\nada,5\n", &format!("{DEPOSITS} a")).0);
+    send_late("a");
+    assert_eq!(balance(&client, "ada"), 5);
+
+    // A run has noted the row, which is then edited.
+    client.call("note", "$imports/import:b:0/write", &format!(r#"{{"text":"{row}=1"}}"#));
+    assert!(import(dir, "a.csv", b"key,amount\nada,50\n", &format!("{DEPOSITS} b")).0);
+    send_late("b");
+    assert_eq!(balance(&client, "ada"), 55);
+    assert!(import(dir, "a.csv", b"key,amount\nada,50\nada,5\n", &format!("{DEPOSITS} b")).0);
+    assert_eq!(balance(&client, "ada"), 60);
+}
+
+#[test]
+fn a_committed_row_is_never_listed_as_refused() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    let row = |rest: &str| format!(r#"{{"entity":"wallet","key":"ada",{rest}}}"#);
+    let pay = row(r#""function":"transfer","args":{"to":"till","amount":50}"#);
+    let own = row(r#""id":"a","function":"deposit","args":{"amount":200}"#);
+    let fixed = row(r#""function":"deposit","args":{"amount":5}"#);
+    let run = |rows: &[&str]| import(dir, "a.ndjson", rows.join("\n").as_bytes(), "--name a").1;
+    assert!(run(&[&pay, &own, &pay]).contains("1 refused"));
+    let said = [run(&[&fixed, &own, &pay]), run(&[&own])];
+    assert!(said.iter().all(|it| it.contains("0 refused")), "{said:?}");
+    assert_eq!(balance(&client, "ada"), 155);
+}
+
+#[test]
+fn an_import_waits_until_its_folder_names_the_gateways() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    fs::write(dir.join("a.csv"), "key,amount\nada,5\n").unwrap();
+    fs::rename(dir.join("cluster.json"), dir.join("hidden")).unwrap();
+    let mut command = command(dir, "a.csv", &format!("{DEPOSITS} a"));
+    let mut run = command.stderr(fs::File::create(dir.join("said")).unwrap()).spawn().unwrap();
+    eventually("a word", || fs::read(dir.join("said")).unwrap().pop());
+    fs::rename(dir.join("hidden"), dir.join("cluster.json")).unwrap();
+    assert!(run.wait().unwrap().success());
+    assert_eq!(balance(&client, "ada"), 5);
 }
 
 #[test]

@@ -269,3 +269,35 @@ fn a_damaged_value_refuses_only_the_calls_that_read_it() {
     damaged.iter().for_each(|(path, sound)| std::fs::write(path, sound).unwrap());
     assert_eq!(client.commit("ada", "wallet/ada/profile", ""), profile("ada"));
 }
+
+#[test]
+fn a_lost_value_that_is_written_again_as_it_was_is_stored_again() {
+    let (dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
+    let client = Client::of(&cluster, 0);
+    let text = String::from_iter((0..2000u64).map(|n| format!("{:x}", n.wrapping_pow(19))));
+    let profile = json!({"profile": format!("ada{text}")});
+    let set_and_crash = |id: &str, cluster: &epochwright_infra::Cluster| {
+        client.commit(id, "wallet/ada/set_profile", &profile.to_string());
+        let reply = client.call(id, "wallet/ada/set_profile", &profile.to_string());
+        let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64();
+        eventually("a checkpoint", || {
+            (checkpoint() >= reply.body["position"][0].as_u64()).then_some(())
+        });
+        cluster.kill("worker-0").unwrap();
+    };
+    set_and_crash("first", &cluster);
+    let objects = std::fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path());
+    let damaged = objects.filter_map(|path| {
+        let mut bytes = std::fs::read(&path).ok()?;
+        let at = bytes.windows(6).position(|window| window == b"ada018")?;
+        bytes[at] ^= 1;
+        epochwright_infra::spoil_parity(&mut bytes);
+        std::fs::write(&path, bytes).ok()
+    });
+    assert!(damaged.count() > 0);
+    cluster.revive("worker-0").unwrap();
+
+    set_and_crash("again", &cluster);
+    cluster.revive("worker-0").unwrap();
+    assert_eq!(client.commit("read", "wallet/ada/profile", ""), profile);
+}

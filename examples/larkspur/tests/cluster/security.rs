@@ -8,7 +8,8 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::Handshake;
-use epochwright_infra::Cluster;
+use epochwright_infra::{Cluster, Lease};
+use epochwright_local::launcher::{LauncherRequest, SUBCOMMAND};
 use epochwright_local::{Program, Role, wait_until};
 use larkspur_bench::{Options, Transport, Workload};
 use reqwest::blocking::Client;
@@ -115,6 +116,78 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
         let secret = fs::read_to_string(ours.join(name)).unwrap();
         assert_nowhere(&cluster, secret.lines().find(|line| !line.starts_with('-')).unwrap());
     }
+}
+
+#[test]
+fn the_metrics_of_a_follower_and_of_a_runner_need_a_token() {
+    let keys = tempfile::tempdir().unwrap();
+    let folder = keys.path().to_str().unwrap();
+    assert!(succeeds(&format!("credentials --dir {folder}")));
+    let (_dir, cluster) = start(&["--workers", "1", "--gateways", "1", "--credentials", folder]);
+    let (dir, ports) = (cluster.dir().display(), Lease::acquire().unwrap());
+    let authority = Certificate::from_pem(&fs::read(keys.path().join("ca.pem")).unwrap()).unwrap();
+    let client = Client::builder().tls_certs_only([authority]).no_proxy().build().unwrap();
+    let admin = fs::read_to_string(keys.path().join("admin.token")).unwrap();
+    let address = format!("127.0.0.1:{}", ports.first);
+    let status = |token: &str| {
+        let ask =
+            |scheme| client.get(format!("{scheme}://{address}/metrics")).bearer_auth(token).send();
+        ask("https").or_else(|_| ask("http")).ok().map(|answer| answer.status().as_u16())
+    };
+    for words in
+        [format!("backup --follow --to {folder}/backups"), format!("runner --credentials {folder}")]
+    {
+        let words = format!("{words} --dir {dir} --metrics-listen {address}");
+        let mut node = Command::new(*LARKSPUR).args(words.split(' ')).spawn().unwrap();
+        wait_until(Duration::from_secs(60), || status("wrong").is_some());
+        let statuses = ["wrong", admin.trim()].map(status);
+        node.kill().unwrap();
+        node.wait().unwrap();
+        assert_eq!(statuses, [Some(401), Some(200)], "{words}");
+    }
+}
+
+#[test]
+#[ignore = "slow: starts Ceph three times"]
+fn with_credentials_the_bundled_store_shuts_strangers_out() {
+    let keys = tempfile::tempdir().unwrap();
+    let folder = keys.path().to_str().unwrap();
+    assert!(succeeds(&format!("credentials --dir {folder}")));
+    let open = ["--workers", "1", "--gateways", "1", "--replicated"];
+    let secured = [&open[..], &["--credentials", folder]].concat();
+    let (_dir, mut cluster) = start(&secured);
+    let dir = cluster.dir().display().to_string();
+    let published = "aws_access_key_id = epochwright\naws_secret_access_key = not-a-secret";
+    fs::write(keys.path().join("store.credentials"), published).unwrap();
+    for (round, options) in [&secured[..], &open, &secured].into_iter().enumerate() {
+        if round > 0 {
+            cluster.stop().unwrap();
+            cluster.start_again(options).unwrap();
+        }
+        let on = format!("--dir {dir} --token-file {folder}/call.token");
+        assert!(succeeds(&format!("call wallet ada deposit amount=1001 {on}")));
+        let wallet = String::from_utf8(run(&format!("call wallet ada get {on}")).stdout).unwrap();
+        assert!(wallet.contains(&(1001 * (round + 1)).to_string()), "{wallet}");
+
+        let option = |node, name| cluster.manifest().process(node).unwrap().option(name).unwrap();
+        let store = option("worker-0", "--store").replace(&dir, folder);
+        let listed = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            epochwright_snapshot::open(&store.parse().unwrap()).unwrap().list().await
+        });
+        let without_keys = LauncherRequest::IsStoreComplete {
+            tools: option("store-0", "--tools").into(),
+            dir: keys.path().join("stranger"),
+            monitors: option("store-0", "--monitors").split(',').flat_map(str::parse).collect(),
+            key_file: None,
+        };
+        let words = [SUBCOMMAND, &serde_json::to_string(&without_keys).unwrap()];
+        let asked = Command::new(TOOLS).args(words).output().unwrap();
+        assert_eq!([listed.is_ok(), asked.status.success()], [round == 1; 2], "round {round}");
+    }
+    assert_nowhere(
+        &cluster,
+        &fs::read_to_string(format!("{dir}/secrets/store.key")).unwrap()[32..],
+    );
 }
 
 #[test]

@@ -279,6 +279,7 @@ async fn a_webhook_stops_at_a_gap_although_no_event_was_accepted_yet() -> Result
 #[tokio::test(flavor = "multi_thread")]
 async fn a_topic_that_has_lost_events_goes_on_only_when_an_operator_says_so() -> Result<()> {
     let (dir, mut cluster, client) = start(&["--workers", "1"])?;
+    let earliest = client.backlog("charges", None).await?.start;
     check_out(&client, 0..3).await;
     let cursor = read(&client, "charges", None).await?.remove(0).cursor;
     block_in_place(|| cluster.kill_everything())?;
@@ -296,6 +297,8 @@ async fn a_topic_that_has_lost_events_goes_on_only_when_an_operator_says_so() ->
     );
     let events = read(&client, "charges", None).await?;
     assert_eq!(Vec::from_iter(events.iter().map(|event| &*event.key)), ["3"]);
+    let early = read(&client, "charges", Some(earliest)).await;
+    assert!(matches!(early, Err(Error::Rejected(problem)) if problem.code == "cursor_expired"));
     Ok(())
 }
 
@@ -335,5 +338,26 @@ async fn an_older_copy_of_a_topic_is_noticed_although_it_grows_again_before_anyb
     );
     check_out(&client, 10..11).await;
     assert_eq!(distinct(&read(&client, "charges", None).await?), 9);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn events_that_are_deleted_as_soon_as_their_topic_exists_count_as_lost() -> Result<()> {
+    let (_dir, cluster, client) = start(&["--workers", "1"])?;
+    let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
+    let topics = epochwright_log::connect(&log).await?.topics();
+    let delete = async {
+        while topics.bounds("charges").await?.iter().all(|kept| kept.is_empty()) {}
+        topics.trim("charges", &[1]).await
+    };
+    tokio::join!(check_out(&client, 0..1), delete).1?;
+
+    let url = format!("{}/v1/events/charges?follow=false", cluster.manifest().gateways[0]);
+    eventually("it names the loss", async || {
+        let response = reqwest::get(&url).await.unwrap();
+        assert_eq!(response.status(), 503, "a reader was let past the gap");
+        response.text().await.unwrap().contains("accept-loss charges")
+    })
+    .await;
     Ok(())
 }

@@ -65,8 +65,12 @@ impl Cluster {
     }
 
     fn call(&mut self, function: &str, arguments: &str) -> String {
+        self.call_at((&self.entity.clone(), "ada"), function, arguments)
+    }
+
+    fn call_at(&mut self, (entity, key): (&str, &str), function: &str, arguments: &str) -> String {
         let (mut batch, arguments) = (BatchWriter::new(GatewayId(0)), arguments.as_bytes());
-        let action = Action::Run(Call { entity: &self.entity, key: "ada", function, arguments });
+        let action = Action::Run(Call { entity, key, function, arguments });
         batch.push(&Request { ticket: 0, id: &self.engines.epoch.to_string(), action });
         let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
         let reports = self.engines.run(&Input { shards, ..Input::default() });
@@ -933,6 +937,41 @@ fn a_purge_erases_dropped_data_and_ends_the_way_back() {
 }
 
 #[test]
+fn a_purge_erases_the_timers_of_a_dropped_type() {
+    let version = || timer_version!(Trial() calls Wallet);
+    let mut cluster = Cluster::new(version(), "9000000");
+    cluster.upgrade(version().dropped(["trial"]));
+    assert!(cluster.holds("ada"));
+    cluster.erase(cluster.leftovers());
+    assert!(!cluster.holds("ada") && cluster.leftovers().is_empty());
+    assert_eq!(cluster.engines.engines[0].next_timer(), None);
+}
+
+#[test]
+fn a_purge_erases_a_dropped_field_from_the_note_of_an_index_that_went_with_its_type() {
+    let first = version!(Purse(index(by_home = [home])) { home: String });
+    let mut cluster = Cluster::new(first, r#""secret""#);
+    cluster.upgrade(version!(Wallet() { funds: u64 }).dropped(["purse"]));
+    for second in 1..100 {
+        let mut input = Input { shards: vec![Vec::new()], ..Input::default() };
+        input.stamp.time = second * 1_000_000;
+        cluster.engines.run(&input);
+    }
+    cluster.save();
+    cluster
+        .upgrade(version!(Purse(stored_as = "purse", dropped = ["home"]) { funds: u64 }))
+        .purge();
+}
+
+#[test]
+fn the_mark_of_a_purge_is_not_exported() {
+    let mut cluster = Cluster::new(version!(Purse() { home: String }), r#""secret""#);
+    cluster.upgrade(version!(Wallet() { funds: u64 }).dropped(["purse"])).purge();
+    let mut partitions = cluster.engines.engines[0].partitions();
+    assert!(partitions.all(|it| epochwright_engine::Exporter::entities(it, 0).is_empty()));
+}
+
+#[test]
 fn an_erasure_spares_the_data_of_a_version_that_has_returned() {
     let first = || version!(Purse() { home: String });
     for later in [
@@ -1430,13 +1469,20 @@ fn a_result_that_is_only_for_clients_is_answered_as_plain_json() {
 
     #[functions]
     impl Purse {
-        pub fn set(&self, value: Option<u8>) -> Option<Option<u8>> {
-            Some(value)
+        pub fn set(&self, value: Option<u8>) -> Hiding {
+            Hiding { value, secret: 1 }
         }
     }
 
+    #[value]
+    struct Hiding {
+        value: Option<u8>,
+        #[serde(skip)]
+        secret: u8,
+    }
+
     let mut cluster = Cluster::new(application!(Purse), "1");
-    assert_eq!(cluster.call("set", "{}"), "null");
+    assert_eq!(cluster.call("set", "{}"), r#"{"value":null}"#);
 }
 
 #[test]
@@ -1509,3 +1555,4 @@ fn an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result() {
 
 // It uses the macros above.
 mod declarations;
+mod results;

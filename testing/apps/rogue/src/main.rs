@@ -33,6 +33,15 @@ impl Rogue {
         self.count
     }
 
+    /// Counts up to the count of its own leader, which is never behind it.
+    pub fn catch_up(&mut self) -> Result<i64> {
+        let end = self.entity::<Rogue>(&format!("{}-leader", self.key())).look("none")?;
+        while self.count != end {
+            self.count = black_box(self.count + 1);
+        }
+        Ok(self.count)
+    }
+
     pub fn time(&self) -> u64 {
         self.now()
     }

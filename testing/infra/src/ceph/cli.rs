@@ -8,16 +8,20 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use epochwright_link::write_secret;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::info;
 use uuid::Uuid;
 
-use super::{REPLICAS, full_quorum};
+use super::{Keys, REPLICAS, full_quorum};
 use crate::daemon::kill_with_parent;
 
 /// How long one request to the monitors may take before it is sent again.
 const REQUEST_SECONDS: &str = "10";
+
+/// The name under which gateways and tools log in.
+const ADMIN: &str = "client.admin";
 
 /// Ceph's programs, set up for one store and one node's folder.
 #[derive(Clone)]
@@ -25,6 +29,7 @@ pub(crate) struct CephCli {
     root: PathBuf,
     pub(super) dir: PathBuf,
     pub(super) store_id: Uuid,
+    pub(super) keys: Option<Keys>,
 }
 
 #[derive(Deserialize)]
@@ -77,19 +82,37 @@ impl OsdMap {
 
 impl CephCli {
     /// Installs Ceph if needed, and writes its configuration into `dir`.
-    pub(crate) fn open(tools: &Path, dir: &Path, monitors: &[SocketAddr]) -> anyhow::Result<Self> {
+    pub(crate) fn open(
+        tools: &Path,
+        dir: &Path,
+        monitors: &[SocketAddr],
+        key_file: Option<&Path>,
+    ) -> anyhow::Result<Self> {
         let root = super::install(tools)?;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let monitors: Vec<_> = monitors.iter().map(|address| format!("[v2:{address}]")).collect();
         let monitors = monitors.join(",");
         // The ID is derived, so that nodes on different machines agree on it without configuration.
         let store_id = Uuid::from_u128(xxhash_rust::xxh3::xxh3_128(monitors.as_bytes()));
-        let cli = Self { root, dir: dir.canonicalize()?, store_id };
+        let cli = Self { root, dir: dir.canonicalize()?, store_id, keys: Keys::read(key_file)? };
+        let (auth, keyring, mode) = match &cli.keys {
+            Some(keys) => {
+                write_secret(&cli.keyring(), &keys.keyring(&["mon.", ADMIN]))?;
+                ("cephx", cli.keyring(), "secure")
+            }
+            // Without authentication, radosgw hangs in any other mode.
+            None => ("none", "/dev/null".into(), "crc"),
+        };
 
         let (libraries, dir) = (cli.libraries("usr/lib"), cli.dir.display());
-        let libraries = libraries.display();
+        let (libraries, keyring) = (libraries.display(), keyring.display());
         let config = format!(
             "{}\n\
+             auth_cluster_required = {auth}\n\
+             auth_service_required = {auth}\n\
+             auth_client_required = {auth}\n\
+             keyring = {keyring}\n\
+             ms_mon_client_mode = {mode}\n\
              fsid = {store_id}\n\
              mon_host = {monitors}\n\
              run_dir = {dir}\n\
@@ -101,6 +124,16 @@ impl CephCli {
         );
         fs::write(cli.config(), config)?;
         Ok(cli)
+    }
+
+    /// If the store has keys, this makes the monitors accept them from the tools, and from these `daemons`.
+    pub(super) fn register(&self, daemons: &[&str]) -> anyhow::Result<()> {
+        let Some(keys) = &self.keys else { return Ok(()) };
+        let (ours, file) = (keys.keyring(&[&[ADMIN], daemons].concat()), self.dir.join("new-keys"));
+        write_secret(&self.keyring(), &(keys.keyring(&["mon."]) + &ours))?;
+        write_secret(&file, &ours)?;
+        self.ask(&["--name", "mon.", "auth", "import", "-i", &file.to_string_lossy()]);
+        Ok(fs::remove_file(file)?)
     }
 
     /// One of Ceph's compiled programs.
@@ -193,6 +226,10 @@ impl CephCli {
 
     fn libraries(&self, prefix: &str) -> PathBuf {
         self.root.join(prefix).join(format!("{}-linux-gnu", std::env::consts::ARCH))
+    }
+
+    fn keyring(&self) -> PathBuf {
+        self.dir.join("ceph.keyring")
     }
 
     fn config(&self) -> PathBuf {

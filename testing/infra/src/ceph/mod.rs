@@ -12,8 +12,8 @@
 //! - An emptied OSD returns under a new identity. Under its old one, Ceph would conclude that the
 //!   writes it once acknowledged never happened.
 //!
-//! There is no authentication between the daemons, the keys are not secret, and there is no Ceph
-//! manager. This store is for tests and benchmarks on a trusted network.
+//! Its ports need authentication only if it has `keys`. Data always travels in the clear, and there is no
+//! Ceph manager. This store is for tests and benchmarks on a trusted network.
 
 mod cli;
 mod crash;
@@ -23,6 +23,7 @@ mod garbage;
 mod gateway;
 mod health;
 mod install;
+mod keys;
 mod monitor;
 mod monitor_files;
 mod osd;
@@ -43,6 +44,7 @@ pub(crate) use crash::log_summary;
 pub(crate) use gateway::store_address;
 pub(crate) use health::all_caught_up;
 pub use install::install;
+pub(crate) use keys::Keys;
 pub use test_store::TestStore;
 
 use crate::daemon::Daemon;
@@ -95,6 +97,9 @@ pub struct NodeArgs {
     /// This node's zone. If a new store's monitors have one, each copy goes to an OSD in another zone
     #[arg(long, env = "EPOCHWRIGHT_ZONE")]
     zone: Option<String>,
+    /// Require authentication, with keys from this file of 64 hexadecimal digits; the same for every node
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
     #[command(flatten)]
     tools: Tools,
     #[command(flatten)]
@@ -117,7 +122,11 @@ impl CephNode {
         let site = self.site();
         site.insecure.permit(&site.listen.to_string(), "use an S3 service that has secret keys")?;
         let node_dir = NodeDir::inspect(&std::path::absolute(&site.dir)?)?;
-        let cli = CephCli::open(&site.tools.dir, &site.dir, &site.monitors)?;
+        let cli =
+            CephCli::open(&site.tools.dir, &site.dir, &site.monitors, site.key_file.as_deref())?;
+        if !matches!(self, Self::Mon(_)) {
+            cli.register(&[])?;
+        }
         match self {
             Self::Mon(_) => monitor::prepare(&cli, node_dir, site),
             Self::Osd { name, gib, .. } => osd::prepare(cli, node_dir, site, name, *gib),

@@ -65,6 +65,9 @@ pub(super) fn prepare(
         output(monitor(&draft).args(["--mkfs", "--monmap"]).arg(&map))?;
         fs::rename(&draft, &data)?;
     }
+    if let Some(keys) = &cli.keys {
+        epochwright_link::write_secret(&data.join("keyring"), &keys.keyring(&["mon."]))?;
+    }
     let keep_lengths = lengths::keep(&node_dir, measure);
     let mut daemon = monitor(&data);
     daemon.arg("--foreground");

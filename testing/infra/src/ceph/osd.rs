@@ -65,6 +65,7 @@ pub(super) fn prepare(
         }
     };
 
+    cli.register(&[&format!("osd.{id}")])?;
     let (ip, port) = (listen.ip().to_string(), listen.port());
     // The socket is outside the folder, because its path must be short and it would break tools
     // that copy the folder. Its name comes from the folder, because other network namespaces may
@@ -110,6 +111,7 @@ pub(super) fn create(cli: &CephCli, data: &Path, gib: u32) -> anyhow::Result<u32
         fs::remove_dir_all(data)?;
     }
     fs::create_dir(data)?;
+    cli.register(&[&format!("osd.{id}")])?;
     let mut format = osd(cli, id, data);
     format.args(["--mkfs", "--osd-uuid", &uuid]);
     output(format.args([

@@ -80,7 +80,8 @@ impl TestStore {
                 let (monitors, tools) = (monitors.clone(), tools.clone());
                 let (dir, insecure) = (dir.path().join(&name), Default::default());
                 let zone = zones[index].map(String::from);
-                let site = NodeArgs { dir, listen, monitors, zone, tools, insecure };
+                let site =
+                    NodeArgs { dir, listen, monitors, zone, key_file: None, tools, insecure };
                 nodes.push(Node {
                     name,
                     spec: spec(site),
@@ -101,8 +102,8 @@ impl TestStore {
                 });
             }
         }
-        let cli = CephCli::open(&tools.dir, dir.path(), &monitors)?;
-        let address = super::store_address(&gateways, dir.path())?;
+        let cli = CephCli::open(&tools.dir, dir.path(), &monitors, None)?;
+        let address = super::store_address(&gateways, dir.path(), None)?;
         let mut store = Self { nodes, gateways, address, cli, dir, _ports: lease };
         store.revive()?;
         for gateway in &store.gateways {
@@ -573,7 +574,7 @@ mod tests {
     #[ignore = "slow: starts Ceph"]
     fn a_full_store_collects_its_garbage() -> anyhow::Result<()> {
         let mut store = TestStore::start()?;
-        let (bucket, keys) = gateway::bucket(store.gateways[0])?;
+        let (bucket, keys) = gateway::bucket(store.gateways[0], None)?;
         let client = epochwright_local::http_client(TIMEOUT);
         ["s3-1", "s3-2"].into_iter().try_for_each(|node| store.kill(node))?;
         let put = bucket.put_object(Some(&keys), "large").sign(TIMEOUT);

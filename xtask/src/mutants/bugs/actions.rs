@@ -30,7 +30,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an action's result is dropped if it comes late",
-        edits: &[(QUEUE, "if matches!(ending, Ending::Done(_)) && !has_result(&record) {", "if false {")],
+        edits: &[(QUEUE, "if matches!(ending, Ending::Done(_)) && record.is_in_doubt && !has_result(&record) {", "if false {")],
     },
     Mutant {
         bug: "an action stays in its queue after its continuation",

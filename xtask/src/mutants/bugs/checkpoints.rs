@@ -24,7 +24,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[(
             "cluster/src/worker/checkpoint/history.rs",
             "self.accepted(checkpoint.epoch)?",
-            "self.cuts.back()?",
+            "self.accepted(self.last_epoch())?",
         )],
     },
     Mutant {

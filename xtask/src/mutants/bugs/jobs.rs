@@ -23,7 +23,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a job calls an entity as often as its source lists it",
-        edits: &[(LANE, "entry(self.scope, SEEN, key)?.is_some()", "entry(self.scope, SEEN, key)?.is_some() && false")],
+        edits: &[(LANE, "entry(self.scope, SEEN, &seen)?.is_some()", "entry(self.scope, SEEN, &seen)?.is_some() && false")],
     },
     Mutant {
         bug: "a cancelled job's waiting calls still run",

@@ -9,7 +9,7 @@ pub(super) const AREA: Area =
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a write that repeats a value still in the store counts in the digest",
-        edits: &[("engine/src/model/large/mod.rs", "self.value_id() == other.value_id()", "false")],
+        edits: &[("engine/src/model/row.rs", "old.large(field).map(Large::value_id) == new.map(Large::value_id)", "false")],
     },
     Mutant {
         bug: "a load that did not fit in memory is never tried again",

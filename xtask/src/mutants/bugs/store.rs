@@ -17,6 +17,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a fetch gives up when its segment has been merged and deleted",
-        edits: &[("snapshot/src/values.rs", "if !self.names(&object)", "if false")],
+        edits: &[("snapshot/src/values.rs", "if !self.names_all(&stack)", "if false")],
     },
 ];

@@ -30,6 +30,20 @@ impl History {
         Ok(file.write_all(&offset.to_le_bytes())?)
     }
 
+    /// Saves it in TMPDIR, since a failed check may never repeat. The verdict matters more than an
+    /// error here.
+    pub(crate) fn keep_as_evidence(&self) {
+        let save = || {
+            let mut name = tempfile::Builder::new();
+            let (file, path) = name.prefix("bench-").suffix(".history").tempfile()?.keep()?;
+            self.save(file).map(|()| path)
+        };
+        match save() {
+            Ok(path) => eprintln!("The check failed. Its history is in {}", path.display()),
+            Err(error) => eprintln!("The check failed, and its history was not saved: {error:#}"),
+        }
+    }
+
     pub(crate) fn open(path: &Path) -> anyhow::Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let (heading, index) = read_index(&file).with_context(|| {

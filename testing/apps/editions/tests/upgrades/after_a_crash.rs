@@ -54,3 +54,19 @@ fn without_the_copy_a_new_version_is_refused() {
     start(&mut rig, "first").unwrap();
     assert_eq!(rig.client.add("21", "ada"), (21, 1));
 }
+
+/// It may be of a release with another protocol.
+#[test]
+fn the_previous_program_drains_its_own_cluster() {
+    let mut rig = crashed_by(Signal::SIGKILL);
+    let (copy, first, runs) = (rig.only_copy("first"), rig.program("first"), rig.program("runs"));
+    fs::rename(&copy, &first).unwrap();
+    // A file that this process had written could still be open in a child of another thread.
+    let script = format!("#!/bin/sh\necho \"$1\" >>{runs:?}\nexec {first:?} \"$@\"");
+    let mut write = std::process::Command::new("sh");
+    write.args(["-c", r#"echo "$0" >"$1" && chmod +x "$1""#, &script]).arg(copy);
+    assert!(write.status().unwrap().success());
+    start(&mut rig, "second").unwrap();
+    assert!(fs::read_to_string(runs).unwrap().contains("drain"));
+    assert_eq!(rig.client.add("21", "ada"), (21, 2));
+}

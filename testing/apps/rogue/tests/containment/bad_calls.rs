@@ -325,3 +325,17 @@ fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
     assert_eq!(log.matches("crash_kind=Killed is_isolated_retry=true").count(), 3, "{log}");
     assert_eq!(log.matches("crash_kind=").count(), 5, "{log}");
 }
+
+#[test]
+#[ignore = "slow: starts a cluster"]
+fn a_loop_that_only_a_guess_makes_endless_costs_no_recovery() {
+    let rig = Rig::start(3);
+    for (turn, key) in (1..3).flat_map(|turn| (0..30).map(move |key| (turn, key))) {
+        let (step, leader) = (1 + key % 2 * 4, format!("{key}-leader"));
+        let add = |n| line(&format!("{turn}-{key}-{n}"), &leader, "add", json!({}));
+        rig.client.insist(&Vec::from_iter((0..step).map(add)));
+        let reply = rig.client.call(&format!("{turn}-{key}"), &key.to_string(), "catch_up");
+        assert_eq!(reply["result"], turn * step);
+        assert_eq!(reports(&rig, "Hung"), []);
+    }
+}
