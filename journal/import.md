@@ -46,7 +46,7 @@ PyArrow 27 read 432,254 wallets back, and every balance equalled the sum of the 
 
 ## Speed
 
-The goal was 200,000 rows a second, which [two of three runs on a quiet machine](../docs/operations/import.md#import) reached, at commit 149a293c. Before that, a million deposits to 432,254 wallets ran on six workers, in a release build, on 32 cores with a load of about 64 from other work.
+The goal was 200,000 rows a second, which two of three runs on a quiet 32-core machine with 12 workers reached (222,000, 192,000 and 233,000, for a million deposits), at commit 149a293c. Before that, a million deposits to 432,254 wallets ran on six workers, in a release build, on 32 cores with a load of about 64 from other work.
 
 | run | rows a second | the command's CPU for a row |
 |---|---|---|
@@ -82,9 +82,8 @@ Hashing the cells' text instead would survive upgrades, but not a spreadsheet.
 
 These held: 60 variants of a file with no silent misreading of a number, integers beyond 2^53, line numbers after quoted line breaks, the exit code, aborted Kafka transactions, added partitions, a killed broker, a lost cursor file, headers and a null value. PyArrow read back exact large integers, decimals as text, and sorted maps as JSON.
 
-These remain:
+[W55](bugs/W55.md) has since replaced the coarser hash. These remain:
 
-- A spreadsheet that turns the key `007` into `7`, or rewrites a date that is passed as text, makes a new row. So does renaming a parameter. Only `--id` helps.
 - A topic that becomes compacted while a feeder runs is noticed only when that connects again.
 - Two stray quotes are valid CSV.
 - One Python integer beyond 64 bits turns its Parquet column into JSON.

@@ -59,7 +59,7 @@ But **the steady sender of batches lost 3 and 4% of its calls** in two of four r
 The margin now comes from how much the function's own rate has varied between neighbouring windows. Its plain variance would count the overload's unnoticed beginning as noise.
 The price is that a function with uneven traffic must grow more before it keeps the mix. We have not measured TPC-C again.
 
-One finding is open. A bystander that began with two floods lost 5 of 1,156 calls in one of three runs, on a starved machine. We do not know why.
+A bystander that began with two floods lost 5 of 1,156 calls in one of three runs, on a starved machine. [K69](bugs/K69.md) has the likely cause.
 
 ### Large batches beside a flood
 

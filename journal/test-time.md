@@ -66,3 +66,16 @@ The sale now goes on for at least a second after the crash, up to 24 s in all. I
 
 The test of `feed` deletes a topic, creates it again and publishes at once. Its own producer failed there once, and the test did not print the error. Kafka confirms such a change before each broker has applied it, which is our guess at the cause.
 The test now waits for all brokers after each change, and shows the error of a failed delivery. An independent check saw that the feeder would then always notice the gap between the topics, so it is frozen meanwhile.
+That left no running feeder to meet a new topic. Two now run on while it is made again, once without a wait between the topics and once with one.
+
+## What a failure leaves
+
+Several tests failed once, and only the last 15 lines of each log were printed before their folders went. The logs are now copied first, and their last warnings are printed too.
+CI once refused a change for a planted bug that no longer applied, near the end of its run. That check, formatting and links now also run before the build. They stop nothing, so that they hide no other failure.
+
+## A needless election over TLS
+
+`conforms_over_tls_and_sasl_and_says_why_it_is_refused` failed in one of two full runs, with "the stream has a new leader", at a load average of about 25.
+Kafka's files show that five partitions got a new leader within 2 s of the first append, though the old one was storing records.
+With four copies at once it then failed 3 of 12 runs, one of them with that message. The client's own log shows that `replace_unreachable` calls these elections: with `replica.lag.time.max.ms=2000`, probes need to fail for only 1 s.
+Why they fail is not known. Giving their TLS handshakes 3 s did not help (4 of 12 failed), and was undone. Neither the system nor the test has changed.

@@ -21,7 +21,7 @@ With 500 readers from the start of 40,000 events, the gateway peaked at 1,239 Mi
 **Cost.** A reader that is behind makes more fetches. One still read 44 MiB in 0.4 s before the turns. A reader that has paused waits for a new consumer, and each new consumer first asks where its partitions end.
 With over 16 readers behind, each waits half a second for every 16 before it.
 
-**Limits.** Readers that have kept up all receive a sudden large batch at once, and only then take turns. Bursts of 10,000 events to 340 of them took the gateway to 1,567 MiB.
+**Limits.** Readers that have kept up all receive a sudden large batch at once, and only then take turns. Bursts of 10,000 events to 340 of them took the gateway to 1,567 MiB. [K44](K44.md) fixes that.
 
 **Attacked.** An independent check tried 500 readers at once on a topic of small events, on a busy machine. Of them 368 got 503, and the gateway grew by 1.7 GiB. That led to the turns.
 Another asked for the last 19 events of a topic while others read it slowly. Beside 20 of them that took under 2 s. Beside 300 it took 23 s or got 503, since the check of its cursor and then the reader itself each waited for all of them.

@@ -15,7 +15,7 @@ For `queue` and the async client, a full room lets one more call in every 0.1 s,
 The tests are `test_stuck_calls_hold_up_no_other_call_of_their_function` and the two after it, in `python/tests/test_client_processes.py`.
 Behind 20,000 stuck calls, the next one waited 0.06 to 0.15 s, instead of their whole timeout. The Rust and TypeScript clients have no such bound, and a call behind 50,000 stuck ones waited up to 0.16 s.
 
-**Still open.** A burst of further calls of that function goes a few at a time, and from one thread's `queue` one at a time. The client cannot know which of them will be stuck too, so any bound on memory has to slow some. `test_a_burst_behind_stuck_calls_is_sent_at_once` is expected to fail.
+**Later.** A burst of further calls of that function still went a few at a time. That is [K54](K54.md).
 
 **Attacked.** An independent check saw the test fail without the fix, and reran the first case. The other call waited 0.1 s.
 Another tried the second fix with room for 20 calls. It cancelled half of 5,000 waiting tasks at random, and forked and closed clients whose calls were stuck. No place was lost, no caller hung, and a full room grew by ten calls a second for each thread.

@@ -1,9 +1,9 @@
 # Bugs
 
-Independent checks found these bugs in commits 3d6868b and cd38d0cb, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
+Independent checks found these bugs in commits 3d6868b, cd38d0cb and fb3f8a36, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
 A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, and the README then lists what is left as a [known issue](../../README.md#known-issues). A paragraph **Limits** says where a fix ends without breaking a promise.
 
-[What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own.
+[What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own. Leads are listed by area: [clients](leads-clients.md), [engine](leads-engine.md), [log](leads-log.md), [python](leads-python.md), [snapshots](leads-snapshots.md).
 
 ## Lost data
 
@@ -40,6 +40,12 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L29](L29.md) | Saving a lost object again passed the memory limit | fixed |
 | [L30](L30.md) | An upgrade destroyed pending timers | fixed |
 | [L31](L31.md) | The webhook skipped expired events | fixed |
+| [L32](L32.md) | The lone log cut committed events off a topic | fixed |
+| [L33](L33.md) | One lost object made later commits unreadable | partly fixed |
+| [L34](L34.md) | An older backup replaced a newer one | fixed |
+| [L35](L35.md) | `feed` skipped messages after a partition went back | partly fixed |
+| [L36](L36.md) | A backup removed itself, because another history was ahead of it | fixed |
+| [L37](L37.md) | A lost value stayed lost when it was written again as it was | fixed |
 
 ## Wrong answers
 
@@ -94,6 +100,35 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W47](W47.md) | Three silent traps in Python | fixed |
 | [W48](W48.md) | `purge` succeeded on a bucket that kept the data | fixed |
 | [W49](W49.md) | An ID could change on its way | fixed |
+| [W50](W50.md) | An upgrade misreads a running action's result | partly fixed |
+| [W51](W51.md) | An abort through `self` can be caught | fixed |
+| [W52](W52.md) | A model in a union arrived as another class | fixed |
+| [W53](W53.md) | A model's defaults were replaced by the receiver's | fixed |
+| [W54](W54.md) | Infinities, secrets and sets inside a model | fixed |
+| [W55](W55.md) | `import` ran committed rows twice | partly fixed |
+| [W56](W56.md) | Malformed CSV rows were misread | fixed |
+| [W57](W57.md) | A query missed the entity that its own function had just made | fixed |
+| [W58](W58.md) | An index misses entities that have only dropped fields | fixed |
+| [W59](W59.md) | A woken worker brought purged events back | partly fixed |
+| [W60](W60.md) | A failed copy of a segment outlived a purge | fixed |
+| [W61](W61.md) | A cancelled job ends as not cancelled | fixed |
+| [W62](W62.md) | A lookup was answered for another ID | fixed |
+| [W63](W63.md) | An index misorders long keys | fixed |
+| [W64](W64.md) | A second range dropped the first bound | fixed |
+| [W65](W65.md) | `forward` let events overtake one that Kafka refused | fixed |
+| [W66](W66.md) | A unique index grants a duplicate to an entity that is made again | fixed |
+| [W67](W67.md) | A repeat was rejected after an upgrade had added an optional parameter | partly fixed |
+| [W68](W68.md) | The TypeScript client took a broken stream of events for a complete one | fixed |
+| [W69](W69.md) | The TypeScript client left out getters | fixed |
+| [W70](W70.md) | Commands took a 404 for success | fixed |
+| [W71](W71.md) | `--until` and `--keep-for` went wrong once a restore had set the time back | fixed |
+| [W72](W72.md) | An action from a backup is called refused | fixed |
+| [W73](W73.md) | An export shows the mark of a purge as an entity | fixed |
+| [W74](W74.md) | The index of a type without functions is empty | fixed |
+| [W75](W75.md) | Records with an empty `id` ran only once | fixed |
+| [W76](W76.md) | A purge leaves a dropped field's value in an index's note | partly fixed |
+| [W77](W77.md) | A cursor from before a topic's first event passed over an accepted loss | fixed |
+| [W78](W78.md) | `--until` trusted dates that were wrong | partly fixed |
 
 ## Security
 
@@ -111,6 +146,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V10](V10.md) | One argument stopped a Python gateway | fixed |
 | [V11](V11.md) | Unknown flags filled a Python node's memory | fixed |
 | [V12](V12.md) | An override made an internal function public | fixed |
+| [V13](V13.md) | Some metrics needed no token on a secured cluster | fixed |
 
 ## Halts, hangs and crashes
 
@@ -171,6 +207,24 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H54](H54.md) | A slow call was shed for a healthy checkpoint, each time that it came | fixed |
 | [H55](H55.md) | A store that was flaky for everyone got most workers evicted | fixed |
 | [H56](H56.md) | A worker that checked a large map for an upgrade was evicted as stuck | fixed |
+| [H61](H61.md) | A burst over a slow link never finished | fixed |
+| [H62 and K38](H62.md) | A loop on a guess keeps restarting workers | partly fixed |
+| [H63](H63.md) | No action runs while the time is ahead | fixed |
+| [H64](H64.md) | Reads in an outage of the store filled the workers' memory | partly fixed |
+| [H65](H65.md) | A job never ends on a long key | fixed |
+| [H66](H66.md) | A replaced replica took its seat back | partly fixed |
+| [H67](H67.md) | Two runs of one restore left a cluster that could not start | fixed |
+| [H68](H68.md) | Two upgrades at once both waited for ever | fixed |
+| [H69](H69.md) | `feed` stopped at a batch compressed with zstd | fixed |
+| [H70](H70.md) | One forbidden message stopped `feed` | fixed |
+| [H71](H71.md) | `forward` stopped for ever on a topic that takes only small batches | fixed |
+| [H72](H72.md) | An S3 listing that ended with an empty token began again | fixed |
+| [H73](H73.md) | A killed export held up a purge while the time stood still | fixed |
+| [H74](H74.md) | Over TLS, three readers of events blocked all calls of their client | fixed |
+| [H75](H75.md) | `feed` never ran a backlog over a slow link | fixed |
+| [H76](H76.md) | A passing error at its start stopped a replica, or made it discard its data | fixed |
+| [H77](H77.md) | A follower never found a restarted cluster | fixed |
+| [H78](H78.md) | `up` could not open a folder that had crashed under another protocol | fixed |
 
 ## Other broken promises
 
@@ -199,6 +253,68 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B21](B21.md) | A deep value blocked `export` and every upgrade | fixed |
 | [B22](B22.md) | Python as teams run it | fixed |
 | [B27](B27.md) | Four faults with a Kafka of one's own | fixed |
+| [B28](B28.md) | A slow follower made the leader's journal grow without limit | fixed |
+| [B29](B29.md) | A damaged replica had no room to rebuild | fixed |
+| [B30](B30.md) | A restarted replica loaded its whole journal | partly fixed |
+| [B31](B31.md) | `import` did not wait for a stopped cluster | fixed |
+| [B32](B32.md) | Large actions cannot be listed | fixed |
+| [B33](B33.md) | A public function turned internal | fixed |
+| [B34](B34.md) | `epochwright-types --bigint` typed a list of integers as a number | fixed |
+| [B35](B35.md) | `feed` passed over every message if the gateways' address had a stray path | fixed |
+| [B36](B36.md) | UTF-16 without a byte order mark did not get 415 | fixed |
+| [B37](B37.md) | A burst of slow calls ends over 30 s after the last fault | open |
+
+## Shortfalls that the documents admitted
+
+A missing number is an open part of a bug above, or is among [the unexplained stalls](unexplained.md).
+
+| | bug | state |
+|---|---|---|
+| [K1 to K4](K1.md) | Disks that go back without a trace | partly fixed |
+| [K5](K5.md) | The scrub lost its place, and left parity out | partly fixed |
+| [K6](K6.md) | Nothing read a follower's older files | partly fixed |
+| [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
+| [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
+| [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | partly fixed |
+| [K10](K10.md) | `import` left out rows and succeeded | open |
+| [K11](K11.md) | An aborted call's change to a global stayed | partly fixed |
+| [K14 and K20 in Rust](K14-rust.md) | A client gets another value | partly fixed |
+| [K14](K14-python.md) | Python values that changed on their way | partly fixed |
+| [K16](K16-python.md) | What a Python version does not cover | open |
+| [K17](K17.md) | A clock that is under seven days ahead is believed | open |
+| [K18](K18.md) | `--accept-replay-through` changes final replies | open |
+| [K19](K19.md) | `too_deep` depended on what had run before | open |
+| [K20](K20-python.md) | Declarations that Python did not enforce | partly fixed |
+| [K21](K21.md) | Files and addresses that do not name their cluster | open |
+| [K22](K22.md) | The bundled Ceph was open, even with credentials | partly fixed |
+| [K23](K23.md) | One token could stall the calls of others, or get them refused | partly fixed |
+| [K24](K24.md) | A client's argument can stall others | open |
+| [K25, the log's part](K25-log.md) | A purge succeeded while a stopped replica kept the data | fixed |
+| [K25](K25-engine.md) | A purge leaves a dropped type's timers and an action's arguments | fixed |
+| [K26](K26.md) | Nothing warned before a certificate expired | partly fixed |
+| [K27](K27.md) | A rebooted replica waits for both others | open |
+| [K28](K28.md) | A log that had filled two disks could not trim itself free | partly fixed |
+| [K31](K31.md) | Your own Kafka can stop commits for over 30 s | open |
+| [K32](K32.md) | One slow machine of the store stopped commits | fixed |
+| [K33](K33.md) | A zone that was cut off link by link took healthy workers with it | partly fixed |
+| [K34](K34.md) | Two workers whose uploads hung were never evicted | partly fixed |
+| [K40](K40.md) | Input that hangs workers outside a function stops commits | open |
+| [K41](K41.md) | A starved worker notices an endless loop late | open |
+| [K42](K42.md) | Nothing commits while a slow function runs | open |
+| [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |
+| [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | partly fixed |
+| [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | open |
+| [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
+| [K47](K47.md) | A very slow conversion, or a huge note of an index | open |
+| [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | open |
+| [K49](K49.md) | Quick kills start screening | partly fixed |
+| [K54](K54.md) | The Python client slowed a function's calls behind 20,000 stuck ones | partly fixed |
+| [K55](K55.md) | A purge waits while standbys keep being loaded | open |
+| [K56](K56.md) | Two stalls made a function look slow | partly fixed |
+| [K57](K57.md) | Returning workers wait for standbys that are loading | open |
+| [K58](K58.md) | A move of the log into Kafka can be spoilt | open |
+| [K60](K60.md) | 17 balances of a sale were never explained | likely explained |
+| [K69](K69.md) | A bystander beside a flood had calls shed on a starved machine | fixed |
 
 ## Suspicions that had not been confirmed
 
@@ -218,7 +334,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 
 ## What the fixes cost
 
-This is the cost at commit cd38d0cb. The rules that came after it replaced several of these mechanisms, and their costs are in [recorded outputs](../recorded-outputs.md), [declared shapes](../declared-shapes.md), [declarations](../declarations.md) and [dropped events](../dropped-events.md).
+[The fixes since fb3f8a36](cost-since-fb3f8a36.md) have their own page. This is the cost at commit cd38d0cb. The rules that came after it replaced several of these mechanisms, and their costs are in [recorded outputs](../recorded-outputs.md), [declared shapes](../declared-shapes.md), [declarations](../declarations.md) and [dropped events](../dropped-events.md).
 
 | | cost |
 |---|---|

@@ -16,3 +16,5 @@ That needs no running node, and no record of the topic in the cuts.
 If the notes go back together with the topic, while the streams do not, only a cursor beyond the copy notices.
 
 **Attacked.** An independent check cut the power 31 times under load with a disk that filled up, and 36 times with writes, syncs and renames that failed at random. No topic was refused, and every event was there.
+
+**Since then.** Such a topic is served, and only its missing events are errors ([L32](L32.md)).

@@ -1,0 +1,26 @@
+# H62 and K38: a loop on a guess keeps restarting workers
+
+**Found** by an independent check on real processes. K38, the same on a predicted row, was a known issue.
+
+**Seen.** A reader counted up to its feed's length, which ends on every real state. On another feed's length it did not, and 7 of 72 calls each stalled the cluster until a recovery.
+
+**Cause.** A run goes on with guesses to find its other entities, and only a restart could stop it. The quarantine remembered a function that had hung on a predicted row, but not one that had hung on a guessed result or in a dry run.
+
+**Fix.** The watchdog [interrupts](../../docs/internals/commit.md#predictions) a run that goes on for long after a guess of any kind. The run then has no outcome, and its entities are fetched.
+Where that fails, the function gets no more guesses of any kind.
+
+| option | |
+|---|---|
+| Never guess | Not built. A loop over a thousand entities would need a thousand rounds |
+| Only remember the function | Kept as the last resort. Alone, it costs a recovery for each function and version |
+| Abandon a Rust function's stack in a signal handler | Not built. It may hold the allocator's lock |
+| Interrupt every optimistic run and every visit | Not built. It would cover repeats too, but a cut would admit a bad call before it has been blamed, which [failed before](H23.md) |
+| **Interrupt runs on guesses** | Built |
+
+**Test.** `test_a_loop_on_a_guessed_result_is_stopped_or_gets_no_more` and `test_a_loop_that_never_ends_on_a_predicted_row_costs_no_recovery` in `python/tests/test_predictions.py`,
+and `a_loop_that_only_a_guess_makes_endless_costs_no_recovery` in `testing/apps/rogue`. In the first case, none of 150 calls now stalls.
+
+**Cost.** One load of a flag in each turn of a Rust loop, which was not measured. A function that really computes for over a quarter of `--call-time` after a prediction takes one more epoch.
+
+**Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside a macro's arguments. Those cost one recovery.
+The owner's check of a visit is not interrupted either, although its arguments may come from a prediction. Nor is a run on real rows that an earlier transaction then changes, or [a much later repeat](H23.md) (K36).

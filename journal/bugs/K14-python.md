@@ -1,0 +1,16 @@
+# K14: Python values that changed on their way
+
+**Found** by a review of the documents' caveats.
+
+**Seen.** In events, results and clients' arguments, an offset with seconds was rounded to whole minutes. A `datetime` lost its `ZoneInfo`.
+
+**Cause.** JSON's times have only an offset in minutes, and only calls between functions checked for that.
+
+**Fix.** `to_json` refuses such an offset, and a `time` whose zone has no offset, on every way.
+
+**Test.** `test_a_generated_value_arrives_as_it_is_or_is_refused` in `python/tests/test_passed_values.py`.
+
+**Cost.** That of [W54](W54.md).
+
+**Still open.** A `datetime` with a `ZoneInfo` arrives as the same time with a fixed offset. A refusal was built and [taken back](../passed-values.md), because the guide promises that this works, and programs rely on it.
+To carry the zone's name would change the JSON of stored timers and request IDs, and no other language's client could read it. `test_a_datetime_keeps_its_zone` is expected to fail.

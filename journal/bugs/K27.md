@@ -1,0 +1,12 @@
+# K27: a rebooted replica waits for both others
+
+**Found** in the guide, which admits it. `testing/known-bugs/rebooted-replica-waits-for-both-others.py` shows it.
+
+**Still open.** We looked for a case in which a rebooted A may go on with B alone, while C is silent. The best is that B has led all along, has never restarted, and finds on A's disk all that A had acknowledged to it.
+Even that is not safe. Compare two histories.
+
+1. C dies. A reboots.
+2. B is cut off from both. A and C elect a leader, and confirm a call. C dies, and A reboots with a copy of its disk from before that election.
+
+A and B see the same in both. Going on loses the call in the second, which has only one bad disk. An election takes a tenth of a second, so no reboot is too quick for it.
+Only evidence that outlasts a reboot and cannot go back with the disk would tell them apart, such as a counter in the hardware. The store cannot give it, since a note there would have to precede each vote, and then a slow store would stop elections.

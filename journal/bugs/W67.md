@@ -1,0 +1,21 @@
+# W67: a repeat was rejected after an upgrade had added an optional parameter
+
+**Found** by an independent check on real processes.
+
+**Seen.** The line `client.entity(Wallet, "ada", id="payment-1").deposit(5)` ran again after an upgrade, and got `id_reused`, which advises a new ID.
+
+**Cause.** The typed client sent the defaults of the parameters that its caller had left out, and the cluster compares JSON.
+
+**Fix.** It sends only what the caller gave. IDs that earlier clients stored have the defaults, and a dataclass cannot tell which members its caller gave.
+So after `id_reused` the client tries up to 64 other forms, with parameters' defaults added or left out, or records' optional members left out (`_repeats.py`).
+It sends only those that the function's type reads as identical values. So a form that matches is the same call, and none could have another effect.
+
+A review of the first fix found two gaps, which are closed. It tried no form without a record's new member. And by name it left out a default that overrides a base's, so a refund under a charge's ID got the charge's reply.
+A second review found two more. A repeat that spelled a default out no longer matched. And a model's member was left out although the function can tell that it was set.
+
+**Test.** `test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client` in `python/tests/test_repeats.py`.
+
+**Cost.** A call that really reuses an ID makes up to 64 more requests before it is rejected.
+
+**Still open.** A call by name knows no types. It gets `id_reused` if a dataclass in it has gained a member. And it still tries the form in which earlier clients wrote a model.
+So if an ID is reused by mistake, for an unrelated model that differs only in members which were never set, the call gets the first reply.

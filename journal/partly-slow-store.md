@@ -1,0 +1,50 @@
+# A store that is slow in part
+
+## The problem
+
+One slow machine of the store stopped [both later sales](whole-sale.md#sale-b-one-slow-machine-of-the-store). On one machine, we gave eight workers an S3 on which a tenth of the keys and all listings take 10 to 40 s.
+At 2,000 calls a second, commits stopped for over 32 s, and two evictions blamed healthy workers. Four things made a circle:
+
+1. **A slow request never ended.** The client gave a small request 10 s, dropped it and sent it again. So a checkpoint with one slow name did not take 40 s, but for ever. So did each listing.
+2. **Input stopped after 24 s of running time.** That limit dates from recoveries that ran calls again. They now [apply outputs](recorded-outputs.md): four workers on an overloaded machine redid 18 s of a sale, about 420 MB, in 0.68 s.
+3. **A lone late worker was [evicted on a guess](same-object.md) after 14 s,** and the new view began the checkpoint again.
+4. **Input waits for a compaction that is behind,** and did so even if that only waited for one object. We found this by reading.
+
+## The options
+
+| | |
+|---|---|
+| Raise the 24 s | Not built. It bounds neither memory nor a recovery, and the checkpoint would still never end. |
+| Store a late part under a second name too | Not built. It would make checkpoints prompt. But each announcement would have to name its objects, which changes the log's format, backups and clean-up. It also doubles the load on [a busy store](busy-store.md). |
+| Let each worker take its own checkpoints | Not built. Standbys, backups and purges rely on one epoch for all, and the slowest worker would still hold the log. |
+| **Wait for the slow object, and limit what that really costs** | Chosen. No format changes. |
+
+## The rules
+
+- A worker still sends a request again after 10 s, but takes the first answer for a minute. Commands and probes give up as soon as before.
+- Input stops for a worker's memory, which now includes [its cuts](bugs/H64.md), or for the size of a redo: 1 GiB of outputs for each worker, and 5 GiB in all. At the rate above that is 9 s, and at 250,000 purchases a second it lasts for 85 s.
+  The 24 s remain as a floor, since a redo is never slower than the first run.
+- A late worker is asked to write another object of the same size, now through the client that saves its checkpoints. If it can, only the name differs, and it stays. If it cannot while a peer can, it goes as soon as before.
+- A fault can follow names, as a wrong policy does. So a minority that has held up a checkpoint for 150 s goes all the same, once. That now includes workers of several machines ([K34](bugs/K34.md)).
+- Input does not wait for a compaction whose step has taken 3 s.
+
+## Measured
+
+Each row is one run on a shared machine with that S3 and the embedded log. The builds with the fix were debug builds.
+
+| | workers | calls a second | fault | longest pause | evictions |
+|---|--:|--:|--:|--:|--:|
+| before | 8 | 2,000 | 90 s | over 32 s | 2 |
+| after | 8 | 2,000 | 90 s | 0.5 s | 0 |
+| after, with two workers killed meanwhile | 8 | 2,000 | 240 s | 0.7 s | those two |
+| after | 16 | 5,000 | 600 s | 1.2 s | 0 |
+
+At the end of the last run we killed all workers. Commits resumed 5.6 s after the store was well, and the sale's 3.3 million calls passed their check.
+
+## What it costs, and what is left
+
+- A longer outage of the store puts more into the log and into the next recovery, and makes the next checkpoint larger. A part is still bounded only by its worker's limit on unsaved writes ([K43](bugs/K43.md)).
+- A worker whose uploads hang in a way that no test shows goes after 150 s instead of 14 s. Backups and drains wait meanwhile, and so do calls if memory fills.
+- A recovery that needs a slow object waits for it, and may cost one eviction.
+- A trim still waits for a listing of the whole store. If each of 67 pages takes 25 s, the log grows for half an hour.
+- The rate of a redo is from one run on one machine. We did not repeat the sale on separate machines, or on Ceph.
