@@ -77,5 +77,16 @@ CI once refused a change for a planted bug that no longer applied, near the end 
 
 `conforms_over_tls_and_sasl_and_says_why_it_is_refused` failed in one of two full runs, with "the stream has a new leader", at a load average of about 25.
 Kafka's files show that five partitions got a new leader within 2 s of the first append, though the old one was storing records.
-With four copies at once it then failed 3 of 12 runs, one of them with that message. The client's own log shows that `replace_unreachable` calls these elections: with `replica.lag.time.max.ms=2000`, probes need to fail for only 1 s.
-Why they fail is not known. Giving their TLS handshakes 3 s did not help (4 of 12 failed), and was undone. Neither the system nor the test has changed.
+With four copies at once it then failed 3 of 12 runs, also with "an append is overdue". `replace_unreachable` called those elections, after its TLS handshakes had timed out for 3 s.
+
+Two guesses were wrong. The probes' timeout was not too short: with 3 s instead of 1 s, 4 of 12 runs failed. Nor was it a storm of new clients, since a failing run made 17 and a passing one 19.
+
+The brokers' network threads were asleep in `poll`, and `jstack` showed where. For each SASL connection, Kafka's `SaslServerAuthenticator` looks up the name of the broker's own address, on that thread.
+The tests give brokers random addresses such as 127.14.3.2, which `/etc/hosts` lacks, so each lookup went to the machine's name server. While it waited, the broker served none of that thread's connections. The node was right to call it unreachable.
+
+The tests' brokers now take names from `/etc/hosts` only. The test's checks, limits and workload are the same. These are runs of its first checks, where all the failures were, four at a time:
+
+| | load average | runs | with an election | failed |
+|---|---|---|---|---|
+| with the name server | 39 to 105 | 16 | 5 | 1 |
+| without | 97 to 165 | 24 | 0 | 0 |

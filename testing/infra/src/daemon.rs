@@ -45,6 +45,11 @@ impl Daemon {
         Self { command, tasks: Vec::new() }
     }
 
+    pub fn with_env(mut self, name: &str, value: &str) -> Self {
+        self.command.env(name, value);
+        self
+    }
+
     pub(crate) fn add_sidecar_task(&mut self, task: impl FnOnce(&Lifetime) + Send + 'static) {
         self.tasks.push(Box::new(task));
     }

@@ -40,6 +40,10 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 /// which any append may fail.
 pub(crate) const STEADY: &str = "broker.session.timeout.ms=9000\nreplica.lag.time.max.ms=30000\n";
 
+/// For each SASL connection, a broker's network thread waits for the name of its own address. No name
+/// server knows the tests' addresses, and one may take seconds to say so.
+const NO_DNS: &str = "-Djdk.net.hosts.file=/etc/hosts";
+
 pub(crate) const ALL: [usize; 3] = [0, 1, 2];
 
 pub(crate) struct KafkaCluster {
@@ -144,7 +148,7 @@ impl KafkaCluster {
             KafkaArgs { dir, node_id, peers, properties, tools, insecure: Default::default() };
         *node.lock() = Node::Launching;
         std::thread::spawn(move || {
-            let java = kafka::prepare(&args).unwrap();
+            let java = kafka::prepare(&args).unwrap().with_env("JAVA_TOOL_OPTIONS", NO_DNS);
             let mut node = node.lock();
             if matches!(*node, Node::Launching) {
                 *node = Node::Running(java.spawn(&output).unwrap());
