@@ -34,7 +34,7 @@ A node that only crashed keeps its own branch if the replicas fork and nothing p
 
 **Since then.** The bundled Kafka is [only for tests and for moving old folders](../moving-the-log.md#what-was-deleted), and no two of its nodes start without the third. The notes of lengths and appends, and the first script below, went with that.
 
-**Still open.** The bundled Kafka could lose records if one node is behind, another stays away, and the third is on a machine that is restored with its memory. `testing/known-bugs/replica-goes-back-with-its-memory.py` shows the same for the replicated log, which has replaced it.
+**Continued as [K1 and K2](K1.md).** The bundled Kafka could lose records if one node is behind, another stays away, and the third is on a machine that is restored with its memory. `testing/known-bugs/replica-goes-back-with-its-memory.py` shows the same for the replicated log, which has replaced it.
 Your own Kafka compares no disks, so there any old disk can do the same. `testing/known-bugs/own-kafka-trusts-an-old-disk.py` shows that.
 In both cases the workers stop instead of going on without the records, if they or the store know of them ([L7](L7.md)).
 While the intact broker is still down, [an operator can get the records back](../../docs/operations/local-cluster.md#if-two-brokers-went-on-without-committed-calls). We tried that once, on the first script's cluster.

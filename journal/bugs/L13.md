@@ -20,7 +20,7 @@ Each monitor has a sidecar process. The first start of a monitor's folder from b
 
 **Limits.** The counter shows a file that went back as a whole, by more than a tenth of a second, or more on a starved machine. Old blocks among new ones show only by Ceph's checksums, or by their change time.
 
-**Still open.** Two losses leave no trace. Either matters only if one peer is behind and the other is away.
+**Continued as [K3](K1.md).** Two losses leave no trace. Either matters only if one peer is behind and the other is away.
 
 A machine that is restored with its memory takes the notes back too. [L10](L10.md) shows why no fix is possible, and has a test for a broker.
 

@@ -18,7 +18,7 @@ The runs that fill caches are tested by `test_a_call_at_the_limit_ends_alike_whe
 A use of a `functools` cache takes about twice as long: in a debug build, 10,000 results took 3 ms to fill instead of 1.6 ms, and 23 ms while the cache was written in Python. A recursion over 400 deep starts partly afresh in each call.
 Each nested cached call also takes more of the C stack. So a process that raises its recursion limit and fills a cache outside functions raises its main thread's stack to 64 MiB, and its children inherit that. Another thread's stack stays as it is.
 
-**Still open.** A call close to the limit can still commit or abort depending on what ran before, if it uses a hand-written cache that it cannot fill for itself. Such a cache is too small for the call, or takes more than twice the limit to fill.
+**Continued as [K19](K19.md).** A call close to the limit can still commit or abort depending on what ran before, if it uses a hand-written cache that it cannot fill for itself. Such a cache is too small for the call, or takes more than twice the limit to fill.
 Either reply is final, since the plan records the aborts. A replay differs, and stops, only if filling takes over 16 times the limit. A call that is run alone as a suspect gets no run to fill caches, since that would count towards its time limit.
 
 No limit can close this. If filling may take any finite number of frames, smaller calls can build a result that needs more. If there is no limit, a runaway recursion takes the worker down instead of aborting.

@@ -12,7 +12,7 @@ A second attempt watched what the application's own code called while it loaded:
 That was taken back after the check below. Looking for a file that decides a result is the same call as looking after logs and locks, and a function that sets an application up often does both.
 Keeping the answers in the copy is not enough. A node on a machine of its own has no copy after a crash, and an application that is told of a deleted file fails when it uses that.
 
-**Still open.** All of the above. `test_which_data_files_exist_is_in_the_version`, in `python/tests/test_sources.py`, is expected to fail. Read the file, or raise `__version__`.
+**Left open at first.** All of the above, with a test that was expected to fail.
 
 **Attacked.** An independent check ran 26 small applications against the second attempt. Ten got another version for a file that decided no result, where they had kept theirs before.
 Six ran in a cluster, and four of those stopped: after a log was rotated, a log or an editor's backup was deleted, or a number was written to a lock file. A restarted worker then committed nothing, and `up` refused to recover from a crash.

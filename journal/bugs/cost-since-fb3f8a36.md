@@ -1,9 +1,9 @@
 # What the fixes since fb3f8a36 cost the sale
 
-Commits fb3f8a36 and cb7da74c ran in turns, three times each, on a quiet machine of 32 cores. The cluster had 12 workers, one log replica and a folder as its store.
+Commit fb3f8a36 and the code with the first fixes ran in turns, three times each, on a quiet machine of 32 cores. The cluster had 12 workers, one log replica and a folder as its store.
 The sale had a million fans, at 250,000 calls a second for 30 s. `all-buy` was then offered a million a second for 5 s.
 
-| | fb3f8a36 | cb7da74c |
+| | fb3f8a36 | with the fixes |
 |---|---|---|
 | the sale's p50, ms | 9.5, 9.1, 9.1 | 9.2, 9.5, 9.0 |
 | the sale's p99, ms | 20.5, 17.1, 17.3 | 17.1, 19.8, 17.8 |
