@@ -1,22 +1,45 @@
 # Global variables in Python
 
-This design was built and then [undone](bugs/K11.md), because it made correct programs answer wrongly.
-
 **The problem.** An aborted call put a balance into a module's dict, and a later call answered with it ([K11](bugs/K11.md)). Only the guide forbade that.
 
 | option | verdict |
 |---|---|
 | Fork for each run. | Sound, but [27 ms a run](bugs/W16.md). |
-| Replace each collection with a frozen subclass. | It misses `global`, attributes and closures. Codecs demand exact classes, so a constant could no longer be stored or passed. |
+| Replace each collection with a frozen subclass. | It misses `global`, attributes, closures and C code such as `heapq`. And `type(row) is dict` would become false in correct programs. |
 | Refuse such code at load, from its bytecode. | It cannot follow an alias, and would refuse code that only actions or loading run. |
 | The interpreter's watchers. | They exist only for dicts, and only from Python 3.12. |
+| Protect the objects' pages. | Not built. Counting a reference is a write too, and a system call that writes to such a page fails. |
+| Notice a change, and restart the worker. | Each `RATES[name]` on a constant `defaultdict` would cost a recovery. |
 | **Compare each shared object's memory around each function, and undo what differs.** | Chosen. The objects stay what they are, and it does not matter how the change was made. |
 
-**Undo, or abort?** To undo in silence would give every order the same number from a global counter. To abort always would break `RATES[name]` on a constant `defaultdict`, which adds a key, and every harmless memo.
-So an addition, or a replaced `None`, is undone as in a `functools` cache, with a warning for the first. Any other change aborts too.
+**Undo, or abort?** To undo in silence would give every order the same number from a global counter. To abort always would break that `defaultdict`, and every harmless memo.
+So what a function only fills in is undone as in a `functools` cache, with a warning for the first. Any other change aborts too. An iterator cannot be put back, so using one aborts.
 
-**The bound.** The comparison takes time for each object, and a constant table may have a million rows. So the search goes breadth first and stops at 4,096 objects. Without a bound, correct programs would pay milliseconds a call to protect wrong ones.
+## What the first attempt got wrong
 
-**Imports.** A module that a function imports runs its top level only once, so the changes of that top level are kept. The first version kept all changes of the importing call, which left the bug open for it.
+It made correct programs answer wrongly, and was taken back. The second differs in three ways.
 
-**The test kit** keeps globals in only one of its two other processes. Tests use globals for mocks and spies, so their own process is left alone. A result that depends on an earlier call's change then differs between the two, and fails the test.
+| flaw | now |
+|---|---|
+| Putting a `defaultdict` back under a caller's loop closed a gap in it. The loop skipped an entry, and 30 of 100 cents vanished. | Gaps are closed at load, and each entry goes back to its own place. A set gets its very table back, and so its order. |
+| The search stopped at 4,096 objects, and missed some kinds. A table was emptied while its flag stayed set, so equal calls committed 119 and then 100. | The search has no bound, and covers closures, slots, functions' attributes and `threading.local`. It never enters a library's object, which could be undone only in part. |
+| One missing key in a `defaultdict` of 300,000 rows cost 0.3 s. | Only the changed end of a dict is rewritten. Finding that still took 2.6 ms, so a large `defaultdict` also notes the keys that it adds. |
+
+## Large tables
+
+Comparing 300,000 mutable rows takes milliseconds, and correct programs would pay that for each function. So rows are compared after a function only within a twentieth of the time.
+Otherwise they are compared once, before the worker sends anything. A change that is found so late may have been seen, so the worker restarts without sending. From then on it compares everything after each function, and never restarts for this again.
+
+Seconds for 10,000 calls from one Python client, in a debug build on a busy machine, one run each:
+
+| the module has | start | calls |
+|---|---:|---:|
+| no table | 2.2 | 1.1 |
+| a `defaultdict` of 300,000 numbers, and each call misses a key | 3.1 | 1.7 |
+| 300,000 rows that are dicts | 6.2 | 1.8 |
+
+## Other code that changes modules
+
+- **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile.
+- **A thread** of the application owns whatever changes between two functions, and that is no longer watched. If a thread may have run during a function, a change is undone but aborts nothing.
+- **The test kit** undoes changes in only one of its two other processes. Tests use globals for mocks and spies, so their own process is left alone. An outcome that depends on a change then differs between the two, and fails the test.

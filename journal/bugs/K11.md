@@ -2,18 +2,16 @@
 
 **Found** by the review of [W46](W46.md), which left it to the guide.
 
-**Seen.** A function changed a module's dict and aborted. Later calls on that worker saw the change. So it went with a result that was cached while loading, and with a mutable default in a call through `self`.
+**Seen.** A function changed a module's dict and aborted. Later calls on that worker saw the change. So it went with a class's attribute, a mutable default, and a result that was cached while loading.
 
 **Cause.** All runs share one interpreter, and a transaction knew only of fields.
 
-**Fix.** A call through `self` gets its own copy of a default. The test is `test_each_call_has_its_own_default`.
+**Fix.** Every function finds the application's modules as they were loaded. A worker [compares their objects and undoes what differs](../globals.md).
+What a function only fills in lasts until it returns. Any other change also aborts the call with `not_deterministic`. A first attempt gave wrong answers, and that page says why.
 
-**Tried and undone.** A worker [put the application's globals back](../globals.md) after every function, from commit d3a5c6bc on. A review found that it made correct programs answer wrongly:
+**Test.** `python/tests/test_module_state.py`, which also passed on Python 3.13 and 3.14, and `test_each_call_has_its_own_default`.
 
-- Putting back a constant `defaultdict` under a caller's loop made the loop skip an entry, and 30 of 100 cents vanished.
-- A table that is filled on first use was emptied, while its unwatched flag stayed set. Equal calls committed 119 and then 100. Any undoing that is partial has this flaw.
-- One missing key in a `defaultdict` of 300,000 rows cost 0.3 s a call.
+**Cost.** A memo of the application's own no longer saves work between calls, and a global counter aborts. A worker with 300,000 mutable rows starts about 3 s later, and keeps a shallow copy of each.
 
-That is worse than the bug, which takes a program that the guide forbids.
-
-**Still open.** `test_an_aborted_calls_change_to_a_global_is_not_seen` is expected to fail. Left to try: only notice a change, abort the call, and restart the worker. Nothing protects a Rust static.
+**Still open.** State that a library or C code holds is not watched, such as an attribute that a function sets on a logger, or a NumPy array. Undoing a part of it could leave the library wrong.
+Nor is what a thread of the application changes too, or [a Rust static](leads-engine.md). `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` is expected to fail.

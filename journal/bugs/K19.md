@@ -6,4 +6,10 @@
 
 **Cause.** The dict outlived the calls that filled it.
 
-**Still open.** [The attempt at K11](K11.md) ended this too, and was undone. The abort is final and has no effect.
+**Fix.** That of [K11](K11.md): each function finds the dict as it was loaded.
+
+**Test.** `test_running_out_of_frames_is_final_and_has_no_effect` in `python/tests/test_caches.py` now demands that earlier calls help no later one.
+
+**Cost.** That of K11.
+
+**Limits.** A library's own cache is not undone. The run with twice the limit fills that, as before.

@@ -283,7 +283,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K16](K16-python.md) | What a Python version does not cover | open |
 | [K17](K17.md) | A clock that is under seven days ahead is believed | open |
 | [K18](K18.md) | `--accept-replay-through` changes final replies | open |
-| [K19](K19.md) | `too_deep` depended on what had run before | open |
+| [K19](K19.md) | `too_deep` depended on what had run before | fixed |
 | [K20](K20-python.md) | Declarations that Python did not enforce | partly fixed |
 | [K21](K21.md) | Files and addresses that do not name their cluster | open |
 | [K22](K22.md) | The bundled Ceph was open, even with credentials | partly fixed |

@@ -123,7 +123,7 @@ class _Guard(StandIn):
 class _Effect(_Guard):
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         if is_running():
-            _refuse(self._problem)
+            refuse_effect(self._problem)
         return self._original(*args, **kwargs)
 
 
@@ -165,7 +165,7 @@ def is_exempt() -> bool:
     return False
 
 
-def _refuse(problem: str) -> None:
+def refuse_effect(problem: str) -> None:
     """Aborts the transaction, even if the exception is caught, unless exempt code is running."""
     if not is_exempt():
         _native.abort("not_deterministic", problem)
@@ -211,7 +211,7 @@ def _set_caches_apart() -> None:
     """These do far more on their first use in a process, which no function may notice."""
     # A wrapper in Python would be a frame between a module and its importer.
     bootstrap: Any = sys.modules["_frozen_importlib"]
-    bootstrap._find_and_load = functools.partial(_native.call_apart, bootstrap._find_and_load)
+    bootstrap._find_and_load = functools.partial(_native.import_apart, bootstrap._find_and_load)
     for module_name, names in _CACHING_FUNCTIONS.items():
         module = importlib.import_module(module_name)
         for name in vars(module).keys() & names.split():
@@ -282,12 +282,12 @@ def _guard_io() -> None:
         _guard_function(os, name, _IO, kind=_Effect)
     for owner, names in _IO_METHODS.items():
         for name in names.split():
-            _guard_method(owner, name, _IO, refuse=_refuse)
+            _guard_method(owner, name, _IO, refuse=refuse_effect)
     for owner in _FILES:
         for name in filter(functools.partial(hasattr, owner), _READING_METHODS.split()):
             _guard_method(owner, name, _IO, _may_be_read)
         for name in _WRITING_METHODS.split():
-            _guard_method(owner, name, _IO, _is_memory_or_console, refuse=_refuse)
+            _guard_method(owner, name, _IO, _is_memory_or_console, refuse=refuse_effect)
 
 
 def _guard_environment() -> None:
@@ -326,7 +326,7 @@ def _refuse_event(event: str, args: tuple[Any, ...]) -> None:
         event == "open" and not args[2] & (os.O_WRONLY | os.O_RDWR | os.O_CREAT)
     )
     if not (only_reads and _is_of_a_library(args[0])):
-        (refuse_read if only_reads and event != "sqlite3.connect" else _refuse)(problem)
+        (refuse_read if only_reads and event != "sqlite3.connect" else refuse_effect)(problem)
 
 
 def _is_of_a_library(file: object = None, *_: object) -> bool:

@@ -14,7 +14,7 @@ from typing import NoReturn
 
 import msgspec
 
-from . import _check_limit, _native, _output
+from . import _check_limit, _module_state, _native, _output
 from ._application import application, log
 from ._bundle import Bundle
 from ._declaration import declare
@@ -61,6 +61,7 @@ def main() -> NoReturn:
         copy = (f"{hashlib.blake2b(encoded, digest_size=8).hexdigest()}.json", encoded)
         if "worker" in words:
             os.environ.update(_keep_for_restart(encoded))
+            _module_state.keep_as_loaded(_module_state.COMPARE_ALL_VARIABLE in environment)
         if words[:1] in (["up"], ["upgrade"]):
             _check_in_another_process(version, [sys.executable, *again, *given], environment)
     elif words and words[0] in _NEED_AN_APPLICATION and not {"-h", "--help"} & {*words}:

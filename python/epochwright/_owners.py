@@ -80,10 +80,14 @@ def _has_releases(folder: str) -> bool:
 
 def is_own(frame: FrameType) -> bool:
     file = frame.f_globals.get("__file__") or frame.f_code.co_filename
-    top = module_of(frame).partition(".")[0]
-    return top in _own_packages or not (
-        top in NOT_THE_APPLICATIONS or top == "__main__" or is_installed(os.path.abspath(file))
-    )
+    return is_own_module(module_of(frame), file)
+
+
+def is_own_module(name: object, file: object) -> bool:
+    if (top := str(name).partition(".")[0]) in _own_packages:
+        return True
+    is_pythons = top in NOT_THE_APPLICATIONS or top == "__main__"
+    return not is_pythons and isinstance(file, str) and not is_installed(os.path.abspath(file))
 
 
 def module_of(frame: FrameType) -> str:

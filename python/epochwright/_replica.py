@@ -3,7 +3,8 @@
 A second run in the same process cannot show what is stable within a process, such as an address.
 The test's own process is not one of the two, since it has another hash seed than a worker, and may
 have mocks. Both are started once, as a worker is, and serve every kit. Each reads a list of
-commands at a time, and answers with the digest of the kit's state and replies.
+commands at a time, and answers with the digest of the kit's state and replies. Only one
+undoes changes to modules, so the two differ if an outcome depends on such a change.
 """
 
 import atexit
@@ -19,7 +20,7 @@ import warnings
 import weakref
 from typing import Any
 
-from . import _ambient, _native
+from . import _ambient, _module_state, _native
 from ._application import application
 from ._cli import WORKER_ENVIRONMENT
 from ._entity import Entity
@@ -75,8 +76,8 @@ class Replicas:
         if first != second:
             raise AssertionError(
                 f"{what} is not deterministic: its runs in two processes differed. Look in it, and "
-                "in what it calls, for id(), hash(), the repr of an object, or a set that holds "
-                "None, a NaN or objects that compare by identity."
+                "in what it calls, for a change to a global variable, id(), hash(), the repr of an "
+                "object, or a set that holds None, a NaN or objects that compare by identity."
             )
 
     def _give_up(self, reason: object) -> None:
@@ -108,9 +109,9 @@ def _processes(parent: int) -> list[Any]:
     pipe, environment = subprocess.PIPE, os.environ | WORKER_ENVIRONMENT
     processes = [
         subprocess.Popen(
-            command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, env=environment
+            [*command, role], stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, env=environment
         )
-        for _ in range(2)
+        for role in ("worker", "plain")
     ]
     atexit.register(_stop, parent, processes)
     return processes
@@ -139,6 +140,8 @@ def serve() -> None:
                     sys.path[:], pickled, workers = args
                     entities, actions = pickle.loads(pickled)
                     app = application(entities, "test", actions=actions)
+                    if sys.argv[1] == "worker":
+                        _module_state.keep_as_loaded(always_compares_all=True)
                     clusters[kit] = _native.MemoryCluster(app, workers)
                 else:
                     getattr(clusters[kit], method)(*args)

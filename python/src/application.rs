@@ -23,6 +23,7 @@ use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
 use crate::interrupt::{self, Interruptible};
+use crate::module_state::{as_loaded, were_runs_apart};
 use crate::recursion::{OwnLimit, with_own_limit};
 use crate::sorted_map::MapField;
 
@@ -187,7 +188,7 @@ impl epochwright_engine::Application for Functions {
 
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
         let function = self.functions[usize::from(function.0)].get();
-        attach(|py| function.check(py, arguments)).map_or(Ok(()), Err)
+        attach(|py| as_loaded(py, || function.check(py, arguments)).0).map_or(Ok(()), Err)
     }
 
     fn check_arguments_in_time(
@@ -274,7 +275,7 @@ impl epochwright_engine::Application for Functions {
     }
 
     fn check_action(&self, action: usize, arguments: &[u8]) -> Result<(), String> {
-        self.actions[action].0.get().check(arguments)
+        attach(|py| as_loaded(py, || self.actions[action].0.get().check(arguments)).0)
     }
 
     fn continuation_parameter(&self, id: FunctionId, given: Given) -> Result<Option<&str>, String> {
@@ -308,12 +309,16 @@ impl epochwright_engine::Application for Functions {
         attach(|py| interrupt::raise(py, is_due));
     }
 
+    fn were_runs_apart(&self) -> bool {
+        were_runs_apart()
+    }
+
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let index = usize::from(invocation.function.0);
         let function = self.functions[index].get();
         let factor = scope.stack_factor();
         with_own_limit(factor, || {
-            attach(|py| {
+            run_function(|py| {
                 let _interruptible = Interruptible::begin(py, true);
                 let mut frame = Frame {
                     py,
@@ -350,11 +355,18 @@ impl epochwright_engine::Application for Functions {
     }
 }
 
+fn run_function(run: impl FnOnce(Python<'_>) -> Result<Json, Stop>) -> Result<Json, Stop> {
+    match attach(|py| as_loaded(py, || run(py))) {
+        (Ok(_), Some(problem)) => Err(Stop::abort("not_deterministic", problem)),
+        (returned, _) => returned,
+    }
+}
+
 /// Runs an export or the check of an upgrade. A function needs only one frame for each level of a value
 /// that it stores, and these need several, so their limit is a multiple of its own.
 fn read_stored<T>(read: impl FnOnce(Python<'_>) -> T) -> T {
     let _own = OwnLimit::begin(READER_LIMIT_FACTOR);
-    attach(|py| isolated(py, || read(py)))
+    attach(|py| as_loaded(py, || isolated(py, || read(py))).0)
 }
 
 pub(crate) fn is_stop(py: Python<'_>, error: &PyErr) -> bool {

@@ -175,6 +175,17 @@ impl Cache {
         Ok((hits.load(Relaxed), misses.load(Relaxed), this.get().max_size, size))
     }
 
+    /// Those that were computed outside functions.
+    fn results<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let mut results = Vec::new();
+        for equal in self.loaded.get().entries.bind(py).values() {
+            for entry in equal.cast_into::<PyList>()? {
+                results.push(entry.get_item(1)?);
+            }
+        }
+        Ok(results)
+    }
+
     fn clear(this: &Bound<'_, Self>) -> PyResult<()> {
         let table = Self::own_table(this)?;
         let Table { entries, hits, misses, was_cleared } = table.get();

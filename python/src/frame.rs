@@ -84,11 +84,15 @@ pub(crate) fn call_apart<'py>(
     if !is_running() {
         return function.call(args, kwargs);
     }
+    apart(function.py(), || function.call(args, kwargs))
+}
+
+pub(crate) fn apart<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     let _own = OwnLimit::begin(1);
-    let _whole = Interruptible::begin(function.py(), false);
-    isolated(function.py(), || {
+    let _whole = Interruptible::begin(py, false);
+    isolated(py, || {
         RUNNING.set(Running::Nothing);
-        function.call(args, kwargs)
+        run()
     })
 }
 

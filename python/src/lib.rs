@@ -7,7 +7,7 @@
 //! Invariants:
 //!
 //! - No mutable object outlives a run. A mutable field is decoded afresh for each one, and only
-//!   values that cannot change are shared.
+//!   values that cannot change are shared. A run's changes to the application's modules are undone.
 //! - A changed field is written before a callee uses it, and read again after a call that came
 //!   back to the entity and changed it.
 //! - A function inherits no recursion depth, context variables or exception from its caller, since
@@ -38,11 +38,14 @@ mod interpreter;
 mod interrupt;
 mod job;
 mod kit;
+mod module_state;
 mod output;
 mod proof;
 mod reachability;
 mod recursion;
 mod sorted_map;
+mod stamp;
+mod tables;
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -127,10 +130,13 @@ mod _native {
         job::{JobSource, cancel_job},
         kit::MemoryCluster,
         main, memory_file,
+        module_state::{add_stamp, import_apart, keep_modules, renew_stamp},
         output::{log, write_output},
         proof::Proof,
         recursion::{add_frames, call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},
+        stamp::dict_version,
+        tables::{SetTable, entries_after},
         warn,
     };
 

@@ -140,7 +140,8 @@ def test_running_out_of_frames_is_final_and_has_no_effect(tmp_path):
         replies = [total(str(id), n) for id, n in steps]
         commits = [it for it in replies if it != "too_deep"]
         assert replies[:2] == ["too_deep", [1, 45150]]
-        assert [calls for calls, _ in commits] == [*range(1, len(commits) + 1)]
+        assert [calls for calls, _ in commits] == [1, 2, 3]
+        assert replies[4:] == ["too_deep"] * 7
 
         workers = [f"worker-{n}" for n in range(3)]
         for worker in workers:

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from cluster import LARKSPUR, Cluster, clock_moved, run, up, wait_until
-from epochwright import Aborted, Client
+from epochwright import Client
 
 
 class BrokenPromise(Exception):
@@ -100,28 +100,3 @@ def test_a_start_with_a_clock_two_days_ahead_runs_no_timer_early(tmp_path: Path)
         with suppress(AssertionError):  # Once the bug is fixed, this wait is in vain.
             wait_until(alarm.get)
         promise(alarm.get(), [])
-
-
-GLOBAL = """
-from epochwright import Abort, Entity
-
-SEEN = {}
-
-class Note(Entity):
-    def put(self) -> None:
-        SEEN["it"] = 1
-        raise Abort("refused")
-
-    def count(self) -> int:
-        return len(SEEN)
-"""
-
-
-@known_issue("K11: a transaction knows only of fields")
-def test_an_aborted_calls_change_to_a_global_is_not_seen(tmp_path: Path) -> None:
-    app = tmp_path / "app.py"
-    app.write_text(GLOBAL)
-    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
-        with pytest.raises(Aborted):
-            client.entity("note", "a").put()
-        promise(client.entity("note", "a").count(), 0)

@@ -144,6 +144,12 @@ pub trait Application: Send + Sync {
     /// run is still going on. Only while it does may a function be stopped in a way that it does not expect.
     fn interrupt(&self, _is_due: &(dyn Fn() -> bool + Sync)) {}
 
+    /// Whether no run so far has seen what another left in the process's memory. A worker asks before it
+    /// sends anything, and restarts if one may have.
+    fn were_runs_apart(&self) -> bool {
+        true
+    }
+
     /// Its [indexes](crate::indexes), whose types and fields are in the schema.
     fn indexes(&self) -> &[IndexType] {
         &[]

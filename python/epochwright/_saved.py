@@ -1,0 +1,474 @@
+"""Copies of the objects that runs share, which can put each back exactly as it was.
+
+A copy is shallow, since each part has its own. It holds the very objects that the original held,
+and compares them by identity. The methods of a subclass are never called.
+"""
+
+import _random
+import contextlib
+import gc
+import itertools
+import operator
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator
+from decimal import Decimal
+from types import CellType, GetSetDescriptorType, MemberDescriptorType
+from typing import Any, ClassVar, NamedTuple
+
+from . import _native
+
+#: Stands for a name that is not set, and for an entry of a dict that was deleted.
+_MISSING = object()
+#: `Py_TPFLAGS_IMMUTABLETYPE`, which the classes that are written in C have.
+_BUILT_IN = 1 << 8
+_Entries = tuple[Any, ...]
+
+
+class Change(NamedTuple):
+    """One that has been undone."""
+
+    name: str
+    #: It has only filled in what was missing, as a cache does.
+    is_filling: bool
+    redo: Callable[[], object]
+
+
+def _fills(old: Any, new: Any) -> bool:
+    kind = type(old)
+    if old is new or old is None or old is False or kind is object:
+        return True
+    if kind in (str, bytes, int, float, Decimal) and kind is type(new) and repr(old) == repr(new):
+        return True
+    return kind in (str, tuple, frozenset, list, dict, set) and not old
+
+
+def _are_same(one: _Entries, other: _Entries) -> bool:
+    return len(one) == len(other) and all(map(operator.is_, one, other))
+
+
+def _pairs(entries: _Entries) -> Iterator[tuple[Any, Any]]:
+    return (it for it in zip(entries[::2], entries[1::2], strict=True) if it[0] is not _MISSING)
+
+
+def _fills_entries(old: _Entries, new: _Entries) -> bool:
+    values = {id(key): value for key, value in _pairs(new)} if old else {}
+    return all(id(key) in values and _fills(it, values[id(key)]) for key, it in _pairs(old))
+
+
+class Saved:
+    """Unless a subclass says otherwise, the contents are a tuple that may grow."""
+
+    __slots__ = ("contents", "name", "number", "target")
+    #: What a stamp must cover; see `stamp.rs`.
+    part: ClassVar[str] = "body"
+
+    def __init__(self, target: Any, name: str) -> None:
+        self.target, self.name = target, name
+        self.contents: Any = None
+        #: That of its stamp, once it has one.
+        self.number = -1
+
+    def stamped(self) -> object:
+        return self.target
+
+    def save(self) -> None:
+        self.contents = self._read()
+
+    def parts(self) -> Iterable[Any]:
+        return self.contents  # type: ignore[no-any-return]
+
+    def replace(self, part: object, other: object) -> None:
+        """Puts `other` where the target has `part`, if that is simple."""
+
+    def has_changed(self) -> bool:
+        return not self._is_as_saved(self._read())
+
+    def undo(self) -> Change | None:
+        saved, made = self.contents, self._read()
+        if self._is_as_saved(made):
+            return None
+        self._write(saved)
+
+        def redo() -> None:
+            self._write(made) if self.contents is saved else self._merge(saved, made)
+
+        return Change(self.name, self._is_filled(made), redo)
+
+    def ignore_changes(self) -> bool:
+        """Stops looking at what has changed. Returns whether anything else is left."""
+        return False
+
+    def _read(self) -> Any:
+        raise NotImplementedError
+
+    def _write(self, contents: Any) -> None:
+        raise NotImplementedError
+
+    def _merge(self, earlier: Any, made: Any) -> None:
+        """Makes a change to `earlier` again, after an import has changed the target too."""
+        self._write(self.contents + made[len(earlier) :])
+
+    def _is_as_saved(self, made: Any) -> bool:
+        return _are_same(self.contents, made)
+
+    def _is_filled(self, made: Any) -> bool:
+        return len(made) >= len(self.contents) and all(map(_fills, self.contents, made))
+
+
+class SavedList(Saved):
+    __slots__ = ()
+    part = "list"
+
+    def _read(self) -> _Entries:
+        return tuple(list.copy(self.target))
+
+    def _write(self, contents: _Entries) -> None:
+        list.__setitem__(self.target, slice(None), contents)
+
+    def replace(self, part: object, other: object) -> None:
+        self._write(tuple(other if it is part else it for it in self._read()))
+
+
+class SavedDeque(Saved):
+    __slots__ = ()
+    part = "deque"
+
+    def _read(self) -> _Entries:
+        return tuple(deque.__iter__(self.target))
+
+    def _write(self, contents: _Entries) -> None:
+        deque.clear(self.target)
+        deque.extend(self.target, contents)
+
+
+class SavedOrderedDict(Saved):
+    __slots__ = ()
+    part = "ordered"
+
+    def _read(self) -> _Entries:
+        return tuple(itertools.chain.from_iterable(OrderedDict.items(self.target)))
+
+    def _write(self, contents: _Entries) -> None:
+        OrderedDict.clear(self.target)
+        for key, value in _pairs(contents):
+            OrderedDict.__setitem__(self.target, key, value)
+
+    def _is_filled(self, made: _Entries) -> bool:
+        return _fills_entries(self.contents, made)
+
+
+class SavedDict(Saved):
+    """Its keys and values in turn. Each entry keeps its place, since a loop may be under way."""
+
+    __slots__ = ()
+    part = "dict"
+
+    def save(self) -> None:
+        _, self.contents = _native.entries_after(self.target, (), _MISSING)
+        if len(self.contents) > 2 * dict.__len__(self.target):
+            # Otherwise the gaps would close when the dict grows, and could not be opened again.
+            entries = dict(_pairs(self.contents))
+            dict.clear(self.target)
+            dict.update(self.target, entries)
+            _, self.contents = _native.entries_after(self.target, (), _MISSING)
+
+    def replace(self, part: object, other: object) -> None:
+        dict.update(self.target, {key: other for key, it in _pairs(self.contents) if it is part})
+
+    def has_changed(self) -> bool:
+        same, made = self._compare()
+        return bool(made) or same < len(self.contents)
+
+    def undo(self) -> Change | None:
+        (same, made), saved = self._compare(), self.contents
+        if not (lost := saved[same:]) and not made:
+            return None
+        self._replace_end(made, lost)
+
+        def redo() -> None:
+            if self.contents is saved:
+                self._replace_end(lost, made)
+            else:
+                dict.update(self.target, _pairs(made))
+
+        return Change(self.name, _fills_entries(lost, made), redo)
+
+    def _compare(self) -> tuple[int, _Entries]:
+        return _native.entries_after(self.target, self.contents, _MISSING)
+
+    def _replace_end(self, present: _Entries, wanted: _Entries) -> None:
+        target, same = self.target, 0
+        while same < min(len(present), len(wanted)) and present[same] is wanted[same]:
+            if present[same + 1] is not wanted[same + 1]:
+                dict.__setitem__(target, wanted[same], wanted[same + 1])
+            same += 2
+        if same == len(present) == len(wanted):
+            return
+        for _ in _pairs(present[same:]):
+            dict.popitem(target)
+        self._close_last_gaps()
+        gaps = []
+        for key, value in zip(wanted[same::2], wanted[same + 1 :: 2], strict=True):
+            if key is _MISSING:
+                gaps.append(key := object())
+            self._insert(key, value)
+        for key in gaps:
+            dict.__delitem__(target, key)
+
+    def _insert(self, key: object, value: object) -> None:
+        dict.__setitem__(self.target, key, value)
+
+    def _close_last_gaps(self) -> None:
+        if dict.__len__(self.target):
+            dict.__setitem__(self.target, *dict.popitem(self.target))
+        else:
+            dict.clear(self.target)
+
+
+class SavedDefaults(SavedDict):
+    """A large `defaultdict`. Merely reading it adds keys, so undoing that must not search it."""
+
+    __slots__ = ("_added", "_version")
+    _by_id: ClassVar[dict[int, "SavedDefaults"]] = {}
+    _usual_missing: ClassVar[Any] = defaultdict.__missing__
+
+    def save(self) -> None:
+        super().save()
+        if not self._by_id:
+            _native.set_class_attribute(defaultdict, "__missing__", self._missing)
+        self._by_id[id(self.target)] = self
+        self._forget_added()
+
+    def undo(self) -> Change | None:
+        change = super().undo()
+        self._forget_added()
+        return change
+
+    def _forget_added(self) -> None:
+        self._added: list[Any] = []
+        #: While the target has this version, it has the saved entries and then the added ones.
+        self._version = _native.dict_version(self.target)
+
+    def _is_known(self) -> bool:
+        return self._version is not None and self._version == _native.dict_version(self.target)
+
+    def _compare(self) -> tuple[int, _Entries]:
+        return (len(self.contents), (*self._added,)) if self._is_known() else super()._compare()
+
+    def _insert(self, key: object, value: object) -> None:
+        is_known = key not in self.target and self._is_known()
+        self.target[key] = value
+        if is_known:
+            self._added += key, value
+            self._version = _native.dict_version(self.target)
+
+    def _close_last_gaps(self) -> None:
+        is_known = self._is_known()
+        super()._close_last_gaps()
+        if is_known:
+            self._version = _native.dict_version(self.target)
+
+    @staticmethod
+    def _missing(target: Any, key: object, /) -> Any:
+        saved = SavedDefaults._by_id.get(id(target))
+        if saved is None or target.default_factory is None:
+            return SavedDefaults._usual_missing(target, key)
+        saved._insert(key, value := target.default_factory())
+        return value
+
+
+class SavedSet(Saved):
+    __slots__ = ()
+    part = "set"
+
+    def parts(self) -> Iterable[Any]:
+        return self.contents.members  # type: ignore[no-any-return]
+
+    def _read(self) -> _native.SetTable:
+        return _native.SetTable(self.target)
+
+    def _write(self, contents: _native.SetTable) -> None:
+        contents.put_into(self.target)
+
+    def _merge(self, earlier: Any, made: _native.SetTable) -> None:
+        set.update(self.target, made.members)
+
+    def _is_as_saved(self, made: _native.SetTable) -> bool:
+        return made.is_like(self.contents)
+
+    def _is_filled(self, made: _native.SetTable) -> bool:
+        return {*map(id, made.members)}.issuperset(map(id, self.contents.members))
+
+
+class _SavedState(Saved):
+    """Its contents are plain data."""
+
+    __slots__ = ()
+
+    def parts(self) -> Iterable[Any]:
+        return ()
+
+    def _merge(self, earlier: Any, made: Any) -> None:
+        self._write(made)
+
+    def _is_as_saved(self, made: Any) -> bool:
+        return bool(self.contents == made)
+
+    def _is_filled(self, made: Any) -> bool:
+        return False
+
+
+class SavedBytes(_SavedState):
+    """A `bytearray` or an `array`."""
+
+    __slots__ = ()
+    part = "buffer"
+
+    def _read(self) -> bytes:
+        return bytes(memoryview(self.target))
+
+    def _write(self, contents: bytes) -> None:
+        if memoryview(self.target).nbytes == len(contents):
+            memoryview(self.target).cast("B")[:] = contents
+        else:
+            del self.target[:]
+            getattr(self.target, "frombytes", self.target.extend)(contents)
+
+
+class SavedRandom(_SavedState):
+    __slots__ = ()
+
+    def _read(self) -> Any:
+        return _random.Random.getstate(self.target)
+
+    def _write(self, contents: Any) -> None:
+        _random.Random.setstate(self.target, contents)
+
+
+class SavedSlots(Saved):
+    """What an object holds without a dict: a cell's value, slots, its class and its `__dict__`."""
+
+    __slots__ = ("_slots",)
+
+    def __init__(self, target: Any, name: str, slots: list[Any]) -> None:
+        super().__init__(target, name)
+        self._slots = slots
+
+    @staticmethod
+    def of_class(kind: type) -> list[Any]:
+        if kind is CellType:
+            return [vars(CellType)["cell_contents"]]
+        slots = [vars(object)["__class__"]]
+        for base in kind.__mro__:
+            for name, member in vars(base).items():
+                if name in ("__dict__", "default_factory"):
+                    is_slot = type(member) in (MemberDescriptorType, GetSetDescriptorType)
+                else:
+                    is_slot = (
+                        type(member) is MemberDescriptorType and not base.__flags__ & _BUILT_IN
+                    )
+                if is_slot and issubclass(kind, member.__objclass__):
+                    slots.append(member)
+        return slots
+
+    def replace(self, part: object, other: object) -> None:
+        self._write(tuple(other if it is part else it for it in self._read()))
+
+    def _read(self) -> _Entries:
+        return tuple(map(self._get, self._slots))
+
+    def _get(self, slot: Any) -> object:
+        try:
+            return slot.__get__(self.target)
+        except (AttributeError, ValueError):
+            return _MISSING
+
+    def _write(self, contents: _Entries) -> None:
+        for slot, value in zip(self._slots, contents, strict=True):
+            if self._get(slot) is not value:
+                slot.__delete__(self.target) if value is _MISSING else slot.__set__(
+                    self.target, value
+                )
+
+    def _merge(self, earlier: _Entries, made: _Entries) -> None:
+        each = zip(earlier, made, self.contents, strict=True)
+        self._write(tuple(present if new is old else new for old, new, present in each))
+
+
+class SavedNames(Saved):
+    """The attributes of a module, a class or a function, but for Python's own and the runtime's."""
+
+    __slots__ = ("_ignored", "_names")
+    part = "dict"
+    _PYTHONS = frozenset(
+        """
+        __annotations__ __builtins__ __path__ __warningregistry__
+        _inverted_ _member_map_ _value2member_map_
+        _field_schemas _field_types _index_types _own_options _shapes
+        """.split()
+    )
+
+    def __init__(self, target: Any, name: str) -> None:
+        super().__init__(target, name)
+        self._ignored = self._PYTHONS
+        names = vars(target)
+        self._names: dict[Any, Any] = gc.get_referents(names)[0] if self._is_class() else names
+
+    def stamped(self) -> object:
+        return self._names
+
+    def parts(self) -> Iterable[Any]:
+        return (it for _, it in self.named_parts())
+
+    def named_parts(self) -> Iterator[tuple[str, Any]]:
+        for name, value in self.contents.items():
+            if self._is_watched(name) or callable(value) or isinstance(value, classmethod):
+                yield (self.name if name == "__wrapped__" else f"{self.name}.{name}"), value
+
+    def replace(self, part: object, other: object) -> None:
+        self._write({name: other for name, it in self.contents.items() if it is part})
+
+    def has_changed(self) -> bool:
+        return bool(self._changed())
+
+    def undo(self) -> Change | None:
+        if not (made := self._changed()):
+            return None
+        self._write(old := {name: self.contents.get(name, _MISSING) for name in made})
+        wrong = [name for name in made if not _fills(old[name], made[name])]
+        return Change(f"{self.name}.{[*wrong, *made][0]}", not wrong, lambda: self._write(made))
+
+    def ignore_changes(self) -> bool:
+        self._ignored = self._ignored.union(self._changed())
+        return True
+
+    def _is_class(self) -> bool:
+        return isinstance(self.target, type)
+
+    def _is_watched(self, name: Any) -> bool:
+        # Libraries prepare a class on its first use, and keep that under such names.
+        is_special = self._is_class() and f"{name}".startswith("__") and name.endswith("__")
+        return not is_special and name not in self._ignored
+
+    def _changed(self) -> dict[Any, Any]:
+        old, new = self.contents, dict.fromkeys(self.contents, _MISSING) | self._names
+        return {
+            name: it
+            for name, it in new.items()
+            if old.get(name, _MISSING) is not it and self._is_watched(name)
+        }
+
+    def _read(self) -> dict[Any, Any]:
+        return self._names.copy()
+
+    def _write(self, contents: dict[Any, Any]) -> None:
+        for name, value in contents.items():
+            if not self._is_class():
+                self._names.pop(name, None) if value is _MISSING else self._names.update(
+                    {name: value}
+                )
+            elif value is _MISSING:
+                with contextlib.suppress(AttributeError):
+                    type.__delattr__(self.target, name)
+            else:
+                type.__setattr__(self.target, name, value)

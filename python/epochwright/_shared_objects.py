@@ -1,0 +1,246 @@
+"""Finds the mutable objects that the application's modules hold, at any depth.
+
+It does not look into a library's objects, apart from plain containers. A library may keep other
+parts of their state elsewhere, and undoing only some of a change would leave it wrong.
+"""
+
+import _thread
+import array
+import enum
+import functools
+import gc
+import itertools
+import random
+import sys
+import types
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import msgspec
+
+from . import _ambient, _native, _owners, _saved
+from ._saved import Saved, SavedNames, SavedSlots
+
+#: A collection with more parts than this is a table, and they are its rows.
+_TABLE = 200
+_SINGLE: frozenset[type] = frozenset((str, int, float, bool, bytes, types.NoneType, object))
+_CONTAINERS: dict[type, type[Saved]] = {
+    OrderedDict: _saved.SavedOrderedDict,
+    dict: _saved.SavedDict,
+    list: _saved.SavedList,
+    set: _saved.SavedSet,
+    deque: _saved.SavedDeque,
+    bytearray: _saved.SavedBytes,
+    array.array: _saved.SavedBytes,
+    random.Random: _saved.SavedRandom,
+}
+#: These cannot change, but what they hold can.
+_HOLDERS = (
+    *(tuple, frozenset, property, staticmethod, classmethod, functools.partial),
+    *(types.MethodType, types.BuiltinMethodType, types.MethodWrapperType, types.MappingProxyType),
+    *map(type, ({}.keys(), {}.values(), {}.items())),
+)
+_DECORATORS = (functools.cached_property, functools.partialmethod, functools.singledispatchmethod)
+_CACHED = type(functools.cache(int))
+#: The classes of these packages, and these classes, keep all of an instance's state in it.
+_PLAIN = frozenset(
+    """
+    _random abc array builtins cachetools collections contextlib enum msgspec pydantic_settings
+    argparse.Namespace argparse._AttributeHolder epochwright.Value pydantic.BaseModel
+    pydantic.RootModel random.Random threading.Event types.SimpleNamespace typing.Generic
+    typing.Protocol
+    """.split()
+)
+_CELL = SavedSlots.of_class(types.CellType)
+_Look = Callable[[Any, str], Iterable[Any] | None]
+
+
+class _SharedIterator:
+    """Stands in for an iterator, since nothing can put one back."""
+
+    def __init__(self, original: Any, name: str) -> None:
+        self._original, self._name = original, name
+
+    def __iter__(self) -> "_SharedIterator":
+        return self
+
+    def __next__(self) -> Any:
+        return self.__getattr__("__next__")()
+
+    def __getattr__(self, name: str) -> Any:
+        if _native.is_running():
+            _ambient.refuse_effect(outliving(self._name))
+        return getattr(self._original, name)
+
+
+def outliving(name: str) -> str:
+    return f"a change to `{name}` would outlive the call, even an aborted one; use a field"
+
+
+class Search:
+    """Has `watch` save each object, and tells it whether that is in a table's row."""
+
+    def __init__(self, watch: Callable[[Saved, bool], None]) -> None:
+        self._watch = watch
+        #: By `id`. Holding them keeps their `id`s from being reused.
+        self._seen: dict[int, object] = {}
+        self._modules: set[str] = set()
+        self._waiting: deque[tuple[Iterable[Any], str, bool, Saved | None]] = deque()
+        self._is_in_row = False
+        self._looks: dict[type, _Look | None] = dict.fromkeys(_SINGLE)
+        self._caches: list[tuple[_native.Cache, str]] = []
+        self._locals: list[tuple[_thread._local, str]] = []
+
+    def add_new_modules(self) -> None:
+        new = {name: sys.modules.get(name) for name in sorted({*sys.modules} - self._modules)}
+        self._modules.update(new)
+        for name, module in new.items():
+            if _is_own_module(module):
+                self._add([module], name)
+            else:
+                # Such as `sys.modules`, which stays Python's if the application imports it.
+                values = [*_names_of(module).values()]
+                self._seen.update((id(it), it) for it in values if type(it) in _CONTAINERS)
+        for cache, name in self._caches if new else ():
+            self._add(cache.results(), name)
+
+    def add_this_thread(self) -> None:
+        for local, name in self._locals:
+            self._add([vars(local)], name)
+
+    def add_parts(self, saved: Saved) -> None:
+        if isinstance(saved, SavedNames):
+            for name, part in saved.named_parts():
+                self._add([part], name, saved)
+        else:
+            self._add(saved.parts(), saved.name, saved)
+
+    def run(self) -> None:
+        """Goes breadth first, so that what is near a module is among the first to be stamped."""
+        while self._waiting:
+            parts, name, self._is_in_row, holder = self._waiting.popleft()
+            parts = [it for it in parts if type(it) not in _SINGLE]
+            self._is_in_row |= len(parts) > _TABLE
+            for part in parts:
+                if (kind := type(part)) not in self._looks:
+                    self._looks[kind] = self._look_for(kind)
+                if (look := self._looks[kind]) is _refuse or (
+                    kind is types.MethodWrapperType and _is_iterator(type(part.__self__))
+                ):
+                    if holder:
+                        holder.replace(part, _refuse(part, name))
+                        self._watch(holder, self._is_in_row)
+                elif look and id(part) not in self._seen:
+                    self._seen[id(part)] = part
+                    if inner := look(part, name):
+                        self._add(inner, name)
+        self._is_in_row = False
+
+    def _add(self, parts: Iterable[Any], name: str, holder: Saved | None = None) -> None:
+        if not _SINGLE.issuperset(map(type, parts)):
+            self._waiting.append((parts, name, self._is_in_row, holder))
+
+    def _save(self, saved: Saved) -> None:
+        self._watch(saved, self._is_in_row)
+        self.add_parts(saved)
+
+    def _look_for(self, kind: type) -> _Look | None:
+        """What saves an object of this class, and returns any further parts."""
+        looks: dict[Any, _Look] = {
+            types.FunctionType: self._look_at_function,
+            _CACHED: self._look_at_function,
+            types.CellType: lambda it, name: self._save(SavedSlots(it, name, _CELL)),
+            _native.Cache: self._look_at_cache,
+            **dict.fromkeys(_HOLDERS, lambda it, _: gc.get_referents(it)),
+            **dict.fromkeys(_DECORATORS, lambda it, _: [it.func]),
+        }
+        if kind in looks:
+            return looks[kind]
+        if issubclass(kind, type | types.ModuleType):
+            return self._look_at_names
+        if issubclass(kind, _thread._local):
+            return lambda it, name: self._locals.append((it, name))
+        if _is_iterator(kind):
+            return _refuse
+        return self._look_at_instances(kind) if all(map(_is_plain, kind.__mro__)) else None
+
+    def _look_at_instances(self, kind: Any) -> _Look | None:
+        container = next((it for base, it in _CONTAINERS.items() if issubclass(kind, base)), None)
+        slots = SavedSlots.of_class(kind)
+        is_frozen = issubclass(kind, msgspec.Struct) and kind.__struct_config__.frozen
+        has_slots = len(slots) > 1 and not is_frozen
+        is_holder = is_frozen or issubclass(kind, tuple | frozenset)
+        self._add([kind], kind.__qualname__)
+
+        def look(instance: Any, name: str) -> Iterable[Any] | None:
+            if kind is defaultdict and len(instance) > _TABLE:
+                self._save(_saved.SavedDefaults(instance, name))
+            elif container:
+                self._save(container(instance, name))
+            if has_slots:
+                self._save(SavedSlots(instance, name, slots))
+            if isinstance(instance, enum.Enum):
+                self._save_names(instance, name)
+            return gc.get_referents(instance) if is_holder else None
+
+        return look if container or has_slots or is_holder else None
+
+    def _save_names(self, owner: object, name: str) -> None:
+        saved = SavedNames(owner, name)
+        self._seen[id(saved.stamped())] = saved.stamped()
+        self._save(saved)
+
+    def _look_at_names(self, owner: Any, _: str) -> Iterable[Any] | None:
+        if not isinstance(owner, type):
+            if _is_own_module(owner):
+                self._save_names(owner, owner.__name__)
+        elif _is_own(owner):
+            self._save_names(owner, owner.__qualname__)
+            return [*owner.__bases__, type(owner)]
+        return None
+
+    def _look_at_function(self, function: Any, name: str) -> Iterable[Any]:
+        cells = getattr(function, "__closure__", None) or ()
+        scope = getattr(function, "__globals__", {})
+        is_own = _owners.is_own_module(scope.get("__name__"), scope.get("__file__"))
+        # A library's decorator gives its wrapper the module of what it wraps.
+        if is_own or _is_own(function):
+            self._save_names(function, name)
+        if is_own:
+            return [*cells, function.__defaults__, *(function.__kwdefaults__ or {}).values()]
+        return [it for it in gc.get_referents(*cells) if type(it) is types.FunctionType]
+
+    def _look_at_cache(self, cache: _native.Cache, name: str) -> None:
+        self._caches.append((cache, name := f"{name.removesuffix('.cache_clear')}(...)"))
+        self._add(cache.results(), name)
+
+
+def _refuse(part: Any, name: str) -> Any:
+    if type(part) is types.MethodWrapperType:
+        return getattr(_SharedIterator(part.__self__, name), part.__name__)
+    return _SharedIterator(part, name)
+
+
+def _is_iterator(kind: type) -> bool:
+    is_pythons = kind.__module__ in ("builtins", "itertools")
+    return is_pythons and hasattr(kind, "__next__") and kind is not itertools.repeat
+
+
+def _names_of(module: object) -> dict[str, Any]:
+    """This does not make a lazy module load."""
+    is_module = issubclass(type(module), types.ModuleType)
+    return object.__getattribute__(module, "__dict__") if is_module else {}
+
+
+def _is_own_module(module: object) -> bool:
+    return _owners.is_own_module(*map(_names_of(module).get, ("__name__", "__file__")))
+
+
+def _is_own(defined: Any) -> bool:
+    return _is_own_module(sys.modules.get(defined.__module__))
+
+
+def _is_plain(kind: type) -> bool:
+    package = f"{kind.__module__}".partition(".")[0]
+    return package in _PLAIN or f"{package}.{kind.__name__}" in _PLAIN or _is_own(kind)

@@ -1,0 +1,262 @@
+//! Lets every function find the application's modules as they were loaded.
+//!
+//! Each object that runs share has a [`Stamp`]. This compares them when a function ends, and before it
+//! calls another entity or imports a module. `_module_state.py` undoes what differs.
+//!
+//! The rows of large tables are compared after a function only while that takes a small part of the
+//! time, and otherwise once before the worker sends anything. A change that is found so late may have
+//! been seen. The worker then restarts without sending, and compares everything each time from then on.
+
+use std::cell::Cell;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use nix::sys::resource::{UsageWho, getrusage};
+use parking_lot::Mutex;
+use pyo3::call::PyCallArgs;
+use pyo3::prelude::*;
+use pyo3::sync::MutexExt;
+use pyo3::types::{PyDict, PyTuple};
+
+use crate::frame::{apart, call_apart, is_running};
+use crate::interpreter::attach;
+use crate::stamp::Stamp;
+
+/// The total [cost](Stamp::cost) of the stamps that are compared after every function.
+const NEAR_COST: usize = 4096;
+/// Comparing the others after each function may take one part in this many of the time, after a burst.
+const TIME_PARTS: u32 = 20;
+const BURST: Duration = Duration::from_millis(100);
+
+static KEEPER: OnceLock<Keeper> = OnceLock::new();
+/// It is never held while Python code runs.
+static STAMPS: Mutex<Stamps> = Mutex::new(Stamps::EMPTY);
+/// Held by the thread that runs the application's code, since an upgrade's check has threads of its own.
+/// It says whether the application had threads when the last run began.
+static TURN: std::sync::Mutex<bool> = std::sync::Mutex::new(true);
+
+thread_local! {
+    static HAS_TURN: Cell<bool> = const { Cell::new(false) };
+    static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
+}
+
+struct Keeper {
+    /// The `Keeper` of `_module_state.py`.
+    object: Py<PyAny>,
+    count_threads: Py<PyAny>,
+    modules: Py<PyDict>,
+}
+
+/// A stamp's number is its index, doubled, plus one if it is far.
+struct Stamps {
+    near: Vec<Option<Stamp>>,
+    near_cost: usize,
+    far: Vec<Option<Stamp>>,
+    /// When the time that was spent on the far ones will have been earned.
+    paid_at: Option<Instant>,
+    always_compares_all: bool,
+    has_skipped_far: bool,
+    /// A run may have seen another's change.
+    is_spoiled: bool,
+}
+
+impl Stamps {
+    const EMPTY: Self = Self {
+        near: Vec::new(),
+        near_cost: 0,
+        far: Vec::new(),
+        paid_at: None,
+        always_compares_all: false,
+        has_skipped_far: false,
+        is_spoiled: false,
+    };
+
+    fn place(&mut self, number: usize) -> &mut Option<Stamp> {
+        let stamps = if number % 2 == 1 { &mut self.far } else { &mut self.near };
+        &mut stamps[number / 2]
+    }
+
+    fn differing_far(&mut self, py: Python<'_>, must_compare: bool) -> Vec<usize> {
+        if self.far.is_empty() {
+            return Vec::new();
+        }
+        let began = Instant::now();
+        let paid_at = self.paid_at.map_or(began, |at| at.max(began));
+        self.has_skipped_far =
+            !(must_compare || self.always_compares_all || paid_at < began + BURST * TIME_PARTS);
+        if self.has_skipped_far {
+            return Vec::new();
+        }
+        let found = differing(py, &self.far, 1);
+        if !must_compare {
+            self.paid_at = Some(paid_at + began.elapsed() * TIME_PARTS);
+        }
+        found
+    }
+}
+
+fn differing(py: Python<'_>, stamps: &[Option<Stamp>], is_far: usize) -> Vec<usize> {
+    let differs = |index: &usize| stamps[*index].as_ref().is_some_and(|it| !it.holds(py));
+    (0..stamps.len()).filter(differs).map(|index| 2 * index + is_far).collect()
+}
+
+impl Keeper {
+    /// The numbers of the objects that may have changed.
+    fn changed(&self, py: Python<'_>, must_compare_all: bool) -> Vec<usize> {
+        let mut stamps = STAMPS.lock();
+        let (mut found, is_late) = (differing(py, &stamps.near, 0), stamps.has_skipped_far);
+        let far = stamps.differing_far(py, must_compare_all);
+        let is_news = !far.is_empty() && !stamps.always_compares_all;
+        drop(stamps);
+        if is_news && self.ask(py, "has_a_row_changed", (&far,)).is_truthy().unwrap_or(true) {
+            let mut stamps = STAMPS.lock();
+            stamps.always_compares_all = true;
+            stamps.is_spoiled |= is_late;
+        }
+        found.extend(far);
+        found
+    }
+
+    fn ask<'py>(
+        &self,
+        py: Python<'py>,
+        method: &str,
+        arguments: impl PyCallArgs<'py>,
+    ) -> Bound<'py, PyAny> {
+        apart(py, || {
+            self.object.bind(py).call_method1(method, arguments).unwrap_or_else(|error| {
+                error.display(py);
+                eprintln!("cannot undo a function's change to a module");
+                std::process::abort()
+            })
+        })
+    }
+
+    /// Runs `run` without the changes that the running function has made so far.
+    fn with_changes_aside<T>(&self, py: Python<'_>, all: bool, run: impl FnOnce() -> T) -> T {
+        let changed = self.changed(py, all);
+        let aside = (!changed.is_empty()).then(|| self.ask(py, "set_aside", (changed,)));
+        let returned = run();
+        aside.map(|aside| self.ask(py, "bring_back", (aside,)));
+        returned
+    }
+
+    fn leave_to_threads(&self, py: Python<'_>, all: bool) {
+        let changed = self.changed(py, all);
+        if !changed.is_empty() {
+            self.ask(py, "leave_to_threads", (changed,));
+        }
+    }
+
+    /// Returns why the function that has just ended must abort, if it must.
+    fn undo(&self, py: Python<'_>) -> Option<String> {
+        let mut problem = None;
+        // What is taken out of a table may have a finalizer, which may change more.
+        for changed in (0..8).map(|_| self.changed(py, false)).take_while(|it| !it.is_empty()) {
+            problem = problem.or(self.ask(py, "undo", (changed,)).extract().ok());
+        }
+        problem
+    }
+}
+
+/// Runs the application's code on its modules as they were loaded, and leaves them so. Also returns what
+/// is wrong with the changes that it made, if anything is.
+pub(crate) fn as_loaded<T>(py: Python<'_>, run: impl FnOnce() -> T) -> (T, Option<String>) {
+    struct HasTurn;
+
+    impl Drop for HasTurn {
+        fn drop(&mut self) {
+            HAS_TURN.set(false);
+        }
+    }
+
+    let Some(keeper) = KEEPER.get() else { return (run(), None) };
+    if HAS_TURN.replace(true) {
+        return keeper.with_changes_aside(py, false, || (run(), keeper.undo(py)));
+    }
+    let _has_turn = HasTurn;
+    let mut turn = TURN.lock_py_attached(py).unwrap_or_else(|it| it.into_inner());
+    let has_threads = keeper.count_threads.call0(py).and_then(|it| it.is_truthy(py));
+    let has_threads = std::mem::replace(&mut *turn, has_threads.unwrap_or(true)) || *turn;
+    let waits_before = has_threads.then(waits);
+    if has_threads {
+        keeper.leave_to_threads(py, false);
+    }
+    if IS_NEW_THREAD.replace(false) {
+        keeper.ask(py, "watch_this_thread", ());
+    }
+    let (returned, problem) = (run(), keeper.undo(py));
+    // If another thread may have run meanwhile, the change may be that thread's.
+    (returned, problem.filter(|_| waits_before.is_none_or(|before| before == waits())))
+}
+
+/// How often this thread has waited, as it must whenever another takes the interpreter's lock from it.
+fn waits() -> i64 {
+    getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |it| it.voluntary_context_switches())
+}
+
+/// Whether no run so far has seen another's change.
+pub(crate) fn were_runs_apart() -> bool {
+    if let Some(keeper) = KEEPER.get().filter(|_| STAMPS.lock().has_skipped_far) {
+        attach(|py| {
+            let _turn = TURN.lock_py_attached(py);
+            keeper.leave_to_threads(py, true);
+        });
+    }
+    !STAMPS.lock().is_spoiled
+}
+
+/// Like [`call_apart`], for what imports the module `args[0]`. A top level runs only once, so it does not
+/// see the changes of the function that imports it, and its own changes stay.
+#[pyfunction]
+#[pyo3(signature = (function, /, *args))]
+pub(crate) fn import_apart<'py>(
+    function: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let (py, import) = (function.py(), || call_apart(function, args, None));
+    match KEEPER.get().filter(|_| is_running() && HAS_TURN.get()) {
+        Some(keeper) if !keeper.modules.bind(py).contains(args.get_item(0)?)? => keeper
+            .with_changes_aside(py, true, || {
+                let imported = import();
+                keeper.ask(py, "keep", (keeper.changed(py, true),));
+                imported
+            }),
+        _ => import(),
+    }
+}
+
+/// Makes the modules' present state the one that functions find. A process has only one keeper.
+#[pyfunction]
+pub(crate) fn keep_modules(object: Bound<'_, PyAny>, always_compares_all: bool) -> PyResult<()> {
+    let py = object.py();
+    let count_threads = py.import("_thread")?.getattr("_count")?.unbind();
+    let modules = py.import("sys")?.getattr("modules")?.cast_into()?.unbind();
+    let keeper = KEEPER.get_or_init(|| Keeper { object: object.unbind(), count_threads, modules });
+    STAMPS.lock().always_compares_all |= always_compares_all;
+    keeper.object.call_method1(py, "keep", (keeper.changed(py, true),)).map(drop)
+}
+
+/// Stamps a [part](Stamp::of) of an object, and returns the stamp's number.
+#[pyfunction]
+pub(crate) fn add_stamp(object: &Bound<'_, PyAny>, part: &str, is_row: bool) -> PyResult<usize> {
+    let stamp = Stamp::of(object, part)?;
+    let stamps = &mut *STAMPS.lock();
+    let is_far = is_row || stamps.near_cost + stamp.cost() > NEAR_COST;
+    stamps.near_cost += if is_far { 0 } else { stamp.cost() };
+    let list = if is_far { &mut stamps.far } else { &mut stamps.near };
+    list.push(Some(stamp));
+    Ok(2 * (list.len() - 1) + usize::from(is_far))
+}
+
+/// Without a part, the object is no longer compared.
+#[pyfunction]
+pub(crate) fn renew_stamp(
+    number: usize,
+    object: &Bound<'_, PyAny>,
+    part: Option<&str>,
+) -> PyResult<()> {
+    let stamp = part.map(|part| Stamp::of(object, part)).transpose()?;
+    let _earlier = std::mem::replace(STAMPS.lock().place(number), stamp);
+    Ok(())
+}

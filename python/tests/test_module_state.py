@@ -1,0 +1,178 @@
+"""No call sees what another has changed in the application's modules."""
+
+import ast
+import contextlib
+import shutil
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import stateful_app
+from cluster import up
+from epochwright import Aborted, Client
+from epochwright.testing import Kit
+
+#: A change, and an expression that shows it.
+FILLINGS = {
+    "TABLE['new'] = 1": "TABLE",
+    "TABLE.update(dict.fromkeys(range(100)))": "TABLE",
+    "NESTED[0]['rows'].append(1)": "NESTED",
+    "NUMBERS.update(range(1000))": "NUMBERS",
+    "RATES['unknown']": "dict(RATES)",
+    "ZONES['x'].append(1); ZONES['y']": "dict(ZONES)",
+    "RECENT.move_to_end('a')": "RECENT",
+    "global NOTHING; NOTHING = 5": "NOTHING",
+    "global NEW; NEW = 5": "globals().get('NEW')",
+    "Plain.added = 1": "hasattr(Plain, 'added')",
+    "Plain.shared.append(1)": "Plain.shared",
+    "Script.SHARED.append(1)": "Script.SHARED",
+    "PLAIN.added = 1": "vars(PLAIN)",
+    "loaded().append(1)": "loaded()",
+    "PLAIN.loaded.append(1)": "PLAIN.loaded",
+    "default().append(1)": "default()",
+    "self._default().append(1)": "self._default()",
+    "default.mark = 1": "vars(default)",
+    "LOCAL.user = 'ada'": "vars(LOCAL)",
+    "Tier.GOLD.value.append(1)": "Tier.GOLD.value",
+    "append(1)": "append.__self__",
+    "lazy().SEEN.append(1)": "lazy().SEEN",
+}
+CHANGES = {
+    "TABLE['a'] += 1": "TABLE",
+    "del TABLE['a']": "TABLE",
+    "TABLE.clear()": "TABLE",
+    "heapq.heappush(HEAP, 0)": "HEAP",
+    "NUMBERS.pop()": "NUMBERS",
+    "QUEUE[100] = -1": "QUEUE",
+    "RECENT['a'] = 5": "RECENT",
+    "ZONES['x']; ZONES[5] = [0]; ZONES['y']": "dict(ZONES)",
+    "COUNTS['a'] += 1": "COUNTS",
+    "BYTES[0] = 5": "BYTES",
+    "BYTES.extend(bytes(999))": "BYTES",
+    "DICE.random()": "hash(DICE.getstate()[1])",
+    "global COUNT; COUNT += 1": "COUNT",
+    "global COUNT; del COUNT": "COUNT",
+    "Plain.count += 1": "Plain.count",
+    "PLAIN.value += 1": "PLAIN.value",
+    "PLAIN.__dict__ = {}": "PLAIN.value",
+    "SLOTTED.value += 1": "SLOTTED",
+    "STRUCT.value += 1": "STRUCT",
+    "MODEL.value += 1": "MODEL",
+    "SPACE.value += 1": "SPACE",
+    "count(1)": "count(0)",
+    "next(TICKETS)": "0",
+    "next_ticket()": "0",
+    "ROWS[4321]['price'] = 0": "ROWS[4321]",
+}
+Run = Callable[..., Any]
+
+
+@contextlib.contextmanager
+def scripts(folder: Path, more: str = "") -> Iterator[Run]:
+    (app := folder / "app.py").write_text(Path(stateful_app.__file__).read_text() + more)
+    plugin = "import app\nSEEN = [*app.TABLE]\napp.PLUGINS[__name__] = []\n"
+    (folder / "late.py").write_text(plugin)
+    shutil.copy(folder / "late.py", folder / "later.py")
+    with up(app, folder / "data") as cluster, Client(cluster.gateways) as client:
+        script = client.entity("script", "a")
+        yield lambda code="", show="0": script.run(code=code, show=show)
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
+    with scripts(tmp_path_factory.mktemp("scripts")) as run:
+        yield run
+
+
+@pytest.mark.parametrize(("change", "show"), (FILLINGS | CHANGES).items())
+def test_an_aborted_calls_change_to_a_global_is_not_seen(run: Run, change: str, show: str) -> None:
+    before = run(show=show)
+    with pytest.raises(Aborted, match="refused|not_deterministic"):
+        run(f"{change}; raise Abort('refused')")
+    assert run(show=show) == before
+
+
+@pytest.mark.parametrize(("change", "show"), FILLINGS.items())
+def test_what_a_function_fills_in_is_its_own(run: Run, change: str, show: str) -> None:
+    before = run(show=show)
+    views = f"repr({show}), Script('a').run('', {show!r}), repr({show})"
+    first, callee, last = ast.literal_eval(run(change, views))
+    assert first == last != before == callee == run(show=show)
+
+
+@pytest.mark.parametrize(("change", "show"), CHANGES.items())
+def test_any_other_change_aborts(run: Run, change: str, show: str) -> None:
+    before = run(show=show)
+    with pytest.raises(Aborted, match="not_deterministic: a change to `.*` would outlive the call"):
+        run(f"{change}; Script('b').run('', '0').strip()")
+    assert run(show=show) == before
+
+
+def test_a_loop_over_a_defaultdict_skips_nothing_when_its_callees_read_that(run: Run) -> None:
+    callee = "Script('a').run('[RATES[n] for n in range(50)]', '0')"
+    assert run(show=f"sum(it for it in RATES.values() if {callee})") == "100"
+    own = "RATES['x'], RATES['y'], RATES['z']; del RATES['x']"
+    assert run(own, f"''.join(it for it in RATES if {callee})") == "'abcyz'"
+
+
+def test_a_table_that_is_filled_on_first_use_agrees_with_its_flag(run: Run) -> None:
+    assert [run(show="gross(100)") for _ in range(3)] == ["119"] * 3
+
+
+def test_an_import_keeps_its_own_changes_and_sees_none_of_its_importers(run: Run) -> None:
+    change = "TABLE['new'] = PLUGINS['new'] = 1; lazy('later'); PLUGINS['later'].append(1)"
+    with pytest.raises(Aborted, match="1 1"):
+        run(f"{change}; raise Abort(f\"{{TABLE['new']}} {{PLUGINS['new']}}\")")
+    found = run(show="lazy('later').SEEN, PLUGINS['later'], 'new' in PLUGINS | TABLE")
+    assert found == "(['a', 'b'], [], False)"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: libraries are not watched")
+def test_an_aborted_calls_change_to_a_librarys_object_is_not_seen(run: Run) -> None:
+    with pytest.raises(Aborted):
+        run("heapq.seen = 1; raise Abort('refused')")
+    assert run(show="hasattr(heapq, 'seen')") == "False"
+
+
+THREAD = """
+import time
+
+def tick():
+    global NOTHING
+    for NOTHING in itertools.count():
+        HEAP.append(NOTHING)
+        time.sleep(0.001)
+
+threading.Thread(target=tick, daemon=True).start()
+"""
+
+
+def test_a_threads_changes_abort_no_call_and_the_rest_is_still_undone(tmp_path: Path) -> None:
+    with scripts(tmp_path, THREAD) as run:
+        for _ in range(10):
+            assert (
+                run("time.sleep(0.02); NESTED[0]['rows'].append(1)", "NESTED[0]['rows']") == "[1]"
+            )
+
+
+def test_a_large_tables_change_is_not_seen_if_there_was_no_time_to_look(tmp_path: Path) -> None:
+    def change(_: int) -> str:
+        # The many calls use up the time for comparing rows.
+        busy = "[Script('a').run('', '0') for _ in range(1000)]"
+        with pytest.raises(Aborted) as aborted:
+            run(f"{busy}; ROWS[7]['price'] += 1; raise Abort(str(ROWS[7]))")
+        return aborted.value.code
+
+    with scripts(tmp_path, "PRICES = [0] * 400_000") as run, ThreadPoolExecutor(3) as pool:
+        assert {*pool.map(change, range(3))} == {"{'price': 8}"}
+        assert run(show="ROWS[7]") == "{'price': 7}"
+
+
+def test_the_kit_fails_where_a_worker_would_abort() -> None:
+    script = Kit(stateful_app.Script).entity(stateful_app.Script, "a")
+    assert script.run("", "gross(100)") == "119"
+    with pytest.raises(AssertionError, match="a change to a global variable"):
+        script.run("global COUNT; COUNT += 1", "0")
