@@ -6,13 +6,18 @@
 
 **Cause.** A call through `self` checked only constraints. A callee did not know who had called it. A type argument replaces its parameter's bound.
 
-**Fix.** A call through `self` checks every hint.
-A type argument that lacks its bound's constraints is refused at load, since msgspec reads a nested record's hints by itself.
+**Fix.** A call through `self` checks every hint, as [W79](W79.md) describes.
+A type argument is refused at load unless its constraints imply its bound's, place by place, since msgspec reads a nested record's hints by itself.
+At first that compared annotations with `==`, which refused a tighter bound and an equal `Field`, and accepted a constraint in the wrong place.
 
-**Test.** `test_an_abort_cannot_be_caught` and the last two tests in `python/tests/test_direct_calls.py`.
+A `@read_only` function asks each callee whether it has changed anything, by a mark on the arguments, and aborts when it returns (`python/src/read_only.rs`).
+In a first attempt the callee aborted at once. A read that changed something and then aborted was so rejected, where the contract says `aborted`, and that was undone.
 
-**Cost.** Such programs now abort or do not load.
+**Test.** `test_an_abort_cannot_be_caught`, `test_what_a_read_only_function_calls_may_change_nothing` and the tests after it, in `python/tests/test_direct_calls.py`.
 
-**Still open.** `@read_only` is not enforced in callees, nor through `self`. A mark on the callees' arguments was built in b14f2a4f and undone: a review found that a read which changes something and then aborts was rejected, where the contract says `aborted`. `test_what_a_read_only_function_calls_may_change_nothing` is expected to fail.
+**Cost.** Such programs now abort or do not load. A `@read_only` function waits for the calls whose results it ignores.
 
-A result that its caller ignores is checked only against constraints. No code can see it.
+**Limits.** A result that its caller ignores is checked only against constraints. No code can see it.
+
+**Still open.** A `@read_only` function that is called through `self` can change a list or a dict in place, if its caller has already read that field. The change commits as the caller's own would.
+Telling the two apart would take a copy of the field for each such call, which makes a loop over it quadratic. `test_not_even_in_a_list_that_its_caller_has_read` is expected to fail.

@@ -129,6 +129,10 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W76](W76.md) | A purge leaves a dropped field's value in an index's note | partly fixed |
 | [W77](W77.md) | A cursor from before a topic's first event passed over an accepted loss | fixed |
 | [W78](W78.md) | `--until` trusted dates that were wrong | partly fixed |
+| [W79](W79.md) | A call through `self` changed values, and passed some that broke their hints | fixed |
+| [W80](W80.md) | Bytes in a `dict` for a model arrived as their base64 text | fixed |
+| [W81](W81.md) | A model's unset members arrived as set | fixed |
+| [W82](W82.md) | An `Abort` with another base could be caught | fixed |
 
 ## Security
 

@@ -12,10 +12,12 @@ It sends only those that the function's type reads as identical values. So a for
 
 A review of the first fix found two gaps, which are closed. It tried no form without a record's new member. And by name it left out a default that overrides a base's, so a refund under a charge's ID got the charge's reply.
 A second review found two more. A repeat that spelled a default out no longer matched. And a model's member was left out although the function can tell that it was set.
+An independent check found that it still missed a `NamedTuple`'s new member, and confused records with like members. It now finds each record by the declared types.
 
-**Test.** `test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client` in `python/tests/test_repeats.py`.
+**Test.** `test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client` and the test after it, in `python/tests/test_repeats.py`.
 
 **Cost.** A call that really reuses an ID makes up to 64 more requests before it is rejected.
 
-**Still open.** A call by name knows no types. It gets `id_reused` if a dataclass in it has gained a member. And it still tries the form in which earlier clients wrote a model.
+**Still open.** A call by name knows no types. It gets `id_reused` if a dataclass in it has gained a member, and `test_so_does_a_repeat_by_name` is expected to fail.
+To drop the member on a guess would give a different call the first one's reply, if the callee has another default. And it still tries the form in which earlier clients wrote a model.
 So if an ID is reused by mistake, for an unrelated model that differs only in members which were never set, the call gets the first reply.

@@ -20,7 +20,9 @@ from msgspec import inspect as kinds
 
 from . import _constraints, _hints, _pydantic, _stored
 from ._constraints import Check, Invalid, check_part
-from ._json import to_json
+from ._fitting import fits
+from ._json import to_json, without_unset
+from ._passed import Receiver
 
 
 class _Part(NamedTuple):
@@ -59,6 +61,7 @@ class Declared:
             self.decode = msgspec.json.Decoder(self.hint, dec_hook=_pydantic.decode).decode
         except (TypeError, NotImplementedError) as error:
             raise TypeError(f"{where}: {error}") from None
+        self._receiver = Receiver(self.hint, self.decode)
         for record, checks in zip(self._records, self._member_checks, strict=True):
             _check_defaults(where, record.hint, checks)
 
@@ -66,23 +69,24 @@ class Declared:
         """For a value that is not sent. It is returned itself unless a validator changes it."""
         read = self.decode(json := to_json(value))
         checked = check_part(self.check, self.decode(json)) if self.check else read
-        return value if checked is read or _stored.is_identical(checked, read) else checked
+        is_unchanged = checked is read or _stored.is_identical(checked, read)
+        return value if is_unchanged else self._as_if_sent(value)
 
     def fit(self, value: Any) -> Any:
-        """Like `enforce`, but plain data takes the declared class, as if it were sent.
+        """Like `enforce`, but a value that has other classes is converted or refused, as if sent.
 
-        Under a type without constraints, the value may have what JSON lacks.
+        Under a type without constraints, one that fits may have what JSON lacks.
         """
-        read = msgspec.UNSET
-        if not self.is_constrained:
-            # It may still fit as it would if it were sent, such as an enum's member for a `str`.
-            with contextlib.suppress(msgspec.ValidationError):
-                read = check_part(self.check or _unchecked, msgspec.convert(value, self.hint))
-        if read is msgspec.UNSET:
-            if (checked := self.enforce(value)) is not value:
-                return checked
-            read = self.decode(to_json(value))
-        return value if _has_classes_of(value, read) else read
+        if not fits(value, self._receiver.type):
+            read = self._as_if_sent(value)
+            return value if _stored.is_identical(value, read) else read
+        if self.is_constrained:
+            return self.enforce(value)
+        return check_part(self.check or _unchecked, value)
+
+    def _as_if_sent(self, value: Any) -> Any:
+        self._receiver.check(value, read := self._receiver.read(to_json(value, without_unset)))
+        return check_part(self.check or _unchecked, read)
 
     def _walk(self, where: str, hint: Any) -> _Part:
         inner, notes = _hints.unwrap(hint)
@@ -188,28 +192,6 @@ class Declared:
         if not checks:
             self._records[place] = _Part(hint, classes)
         return self._records[place]
-
-
-def _has_classes_of(value: Any, read: Any) -> bool:
-    """Whether each part can stand for what it was read as. One collection can for another."""
-    arrays, pairs = (list, tuple, set, frozenset), [(value, read)]
-    for one, other in pairs:
-        if one is other or (type(one), type(other)) == (int, float):
-            continue
-        if isinstance(one, dict) and isinstance(other, dict):
-            pairs += zip([*one, *one.values()], [*other, *other.values()], strict=False)
-        elif isinstance(one, arrays if type(other) in arrays else type(other)):
-            if isinstance(one, set | frozenset) or isinstance(other, set | frozenset):
-                classes = tuple({*map(type, other)})
-                if not all(isinstance(it, classes) for it in one):
-                    return False
-            elif isinstance(one, arrays):
-                pairs += zip(one, other, strict=False)
-            names = _hints.member_names(type(other))
-            pairs += ((getattr(one, it, None), getattr(other, it, None)) for it in names)
-        else:
-            return False
-    return True
 
 
 def _shown(hint: Any) -> str:

@@ -20,7 +20,7 @@ from . import _hints, _native
 from ._constraints import Check, Invalid, check_part
 from ._declared import Declared
 from ._entity import Entity
-from ._members import abort, function_hints, place, replace, written_members
+from ._members import abort, function_hints, is_marked, place, replace, written_members
 from ._proof import proof
 from ._sharing import needs_a_copy
 
@@ -81,6 +81,7 @@ def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
     other_named = next((it.name for it in parameters if it.kind is it.VAR_KEYWORD), "")
     defaults = {it.name: it.default for it in parameters if it.default is not it.empty}
     mutable = [it for it in defaults if not is_private and needs_a_copy(defaults[it])]
+    is_read_only = not is_private and is_marked(name, function, "_read_only")
 
     @functools.wraps(function)
     def check_and_call(self: Entity, /, *given: Any, **named: Any) -> Any:
@@ -105,7 +106,10 @@ def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
                 named[key] = copy.deepcopy(defaults[key])
         _native.add_frames(1)
         try:
-            result = function(*checked, **named)
+            if is_read_only:
+                result = _native.call_read_only(f"{self._name}.{name}", function, *checked, **named)
+            else:
+                result = function(*checked, **named)
         except BaseException as error:
             if not is_private:
                 _native.abort_with(error)

@@ -43,6 +43,18 @@ class Abort(BaseException):
         _native.note_abort(made := super().__new__(cls, *args))
         return made
 
+    def __init_subclass__(cls, **options: Any) -> None:
+        """The `__new__` of another base, such as `Exception`, does not call the one above."""
+        super().__init_subclass__(**options)
+        make: Any = cls.__new__
+
+        def make_and_note(cls: type, /, *args: Any, **kwargs: Any) -> Any:
+            _native.note_abort(made := make(cls, *args, **kwargs))
+            return made
+
+        if make is not Abort.__new__:
+            cls.__new__ = staticmethod(make_and_note)  # type: ignore[method-assign, assignment]
+
     def __init__(self, code: str, message: str = "") -> None:
         super().__init__(code, message)
         self.code = code
@@ -75,8 +87,8 @@ def internal(function: F) -> F:
 def read_only(function: F) -> F:
     """Says that neither this function nor any that it calls changes a field.
 
-    Clients and the test kit then send it as a read, which is quicker and stores nothing. If another
-    entity calls it, a change of its own aborts with `not_read_only`.
+    Clients and the test kit then send it as a read, which is quicker and stores nothing. As part
+    of an ordinary call, such a change aborts with `not_read_only`.
     """
     function.__dict__["_read_only"] = True
     return function

@@ -6,6 +6,7 @@ import types
 import typing
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
+from itertools import product
 from typing import Annotated, Any, Final, NewType, NotRequired, Required, TypeVar, Union
 from uuid import UUID
 
@@ -13,6 +14,8 @@ import msgspec
 
 # The decoder calls this too, so the two cannot disagree about a record.
 from msgspec._utils import get_class_annotations  # type: ignore[attr-defined]
+
+from . import _bounds
 
 UNIONS = (Union, types.UnionType)
 SCALARS = (
@@ -79,13 +82,44 @@ def given_types(parameters: abc.Iterable[Any], arguments: abc.Iterable[Any]) -> 
     """By type parameter. Each replaces its parameter's bound, so it must have those constraints."""
     given = dict(zip(parameters, arguments, strict=False))
     for parameter, argument in given.items():
-        for note in _all_notes(getattr(parameter, "__bound__", None)):
-            if not isinstance(note, str) and note not in _all_notes(argument):
-                raise TypeError(
-                    f"nothing would enforce `{note!r}`, from the bound of `{parameter}`, on "
-                    f"`{argument}`; put it into that type too"
-                )
+        for note in _lost_notes(getattr(parameter, "__bound__", None) or Any, argument):
+            raise TypeError(
+                f"nothing would enforce `{note!r}`, from the bound of `{parameter}`, on "
+                f"`{argument}`; put it into that type too"
+            )
     return given
+
+
+def _lost_notes(bound: Any, argument: Any) -> list[Any]:
+    """The bound's annotations that do not follow from the argument's in the same place."""
+    lost = []
+    for own, own_notes in _alternatives(argument):
+        options = []
+        every = [*_alternatives(bound)]
+        for other, notes in [it for it in every if _is_of_class(own, it[0])] or every:
+            parts = [it for it in typing.get_args(other) if it is not ...]
+            own_parts = [it for it in typing.get_args(own) if it is not ...] or [Any]
+            pairs = zip(parts, own_parts, strict=False)
+            found = [] if own is types.NoneType else _bounds.missing(notes, own_notes)
+            for pair in pairs if len(parts) == len(own_parts) else product(parts, own_parts):
+                found += _lost_notes(*pair) if is_annotated(pair[0]) else []
+            options.append(found)
+        lost += options[0] if all(options) else []
+    return lost
+
+
+def _alternatives(hint: Any) -> abc.Iterator[tuple[Any, list[Any]]]:
+    inner, notes = unwrap(hint)
+    if typing.get_origin(inner) not in UNIONS:
+        yield inner, notes
+        return
+    for choice in typing.get_args(inner):
+        yield from ((it, own + notes) for it, own in _alternatives(choice))
+
+
+def _is_of_class(hint: Any, other: Any) -> bool:
+    cls, base = (typing.get_origin(it) or it for it in (hint, other))
+    return cls is base or base in getattr(cls, "__mro__", ())
 
 
 def _all_notes(hint: Any) -> list[Any]:

@@ -11,13 +11,13 @@ from typing import Any
 
 import msgspec
 
-from . import _pydantic
+from . import _pydantic, _unset
 from ._constraints import check_floats
 from ._hints import member_names
 from ._stored import ERRORS, with_members
 
 in_full = msgspec.json.Encoder(enc_hook=_pydantic.encode).encode
-without_unset = msgspec.json.Encoder(enc_hook=_pydantic.encode_without_unset).encode
+without_unset = _unset.encoder(_unset.Form.PRESENT)
 _ALWAYS_KEPT = frozenset((str, int, bool, type(None)))
 _MINUTE = timedelta(minutes=1)
 _NAMES = {"inf": "Infinity", "-inf": "-Infinity", "nan": "NaN"}

@@ -13,7 +13,7 @@ import functools
 import itertools
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from datetime import datetime, time
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
 from types import NoneType
@@ -58,7 +58,7 @@ class Receiver:
     """The type that a value is read with."""
 
     def __init__(self, hint: Any, decode: Callable[[bytes], Any]) -> None:
-        self._type, self._decode = kinds.type_info(hint), decode
+        self.type, self._decode = kinds.type_info(hint), decode
 
     def read(self, json: bytes) -> Any:
         """Raises `Invalid` if the type does not allow it."""
@@ -70,7 +70,7 @@ class Receiver:
         A receiver that `takes_json`, such as a client, expects plain JSON where the type says
         `Any`, the declared record in place of its subclass, and no private attribute.
         """
-        _check(_Part(sent, read, [self._type]), takes_json)
+        _check(_Part(sent, read, [self.type]), takes_json)
 
 
 def _check(whole: _Part, takes_json: bool) -> None:
@@ -94,7 +94,9 @@ def _compare(part: _Part, takes_json: bool) -> Iterable[_Part]:
     if _is_record(cls):
         part = _Part(sent, read, types, any(map(_pydantic.has_outer_validator, adopted)))
     else:
-        part = _Part(sent, read, types, part.is_input or bool(adopted))
+        part = _Part(
+            sent, read, types, part.is_input or any(map(_pydantic.may_change_input, adopted))
+        )
     if cls is not type(read):
         is_untyped = type(read) in _PLAIN_JSON and (not types or kinds.AnyType() in types)
         if is_untyped and takes_json:
@@ -109,6 +111,7 @@ def _compare(part: _Part, takes_json: bool) -> Iterable[_Part]:
         if all(_is_record(it) or issubclass(it, Enum) for it in (cls, type(read))):
             raise _other_class(part, "; declare its own class, or a union of tagged records")
         if getattr(read, "__pydantic_root_model__", False):
+            _refuse_bytes(sent, read)
             return [part._replace(read=read.root)]
         if getattr(sent, "__pydantic_root_model__", False):
             return [part._replace(sent=sent.root)]
@@ -174,6 +177,9 @@ def _is_same_single(part: _Part, takes_json: bool) -> bool:
         return False
     if type(sent) in _NUMBERS and type(read) in _NUMBERS:
         return Decimal(str(sent)) == Decimal(str(read))
+    if isinstance(sent, (int, float, date)) and isinstance(read, date | time | timedelta):
+        # Pydantic takes seconds for a time, and midnight for a day.
+        return True
     if takes_json and to_json(sent).decode() == read:
         # JSON's keys are text.
         return True
@@ -270,8 +276,12 @@ def _shown(record: Any) -> dict[str, Any]:
 def _converted_members(part: _Part, takes_json: bool) -> Iterator[_Part]:
     """Those of a record that arrives as a collection, or of a collection that arrives as one."""
     sent, read = part.sent, part.read
-    hooks = ("__post_init__", "__attrs_post_init__", "__pydantic_validator__")
+    hooks = ("__post_init__", "__attrs_post_init__")
     is_input = part.is_input or any(hasattr(type(read), it) for it in hooks)
+    cls: type = type(read)
+    if _pydantic.owns(cls):
+        _refuse_bytes(sent, read)
+        is_input = is_input or _pydantic.may_change_input(cls)
     if isinstance(read, dict):
         names = {name: key for key, name in _json_names(type(sent)).items()}
         members = {names.get(name, name): it for name, it in _shown(sent).items()}
@@ -297,6 +307,19 @@ def _converted_members(part: _Part, takes_json: bool) -> Iterator[_Part]:
         yield part._replace(sent=[*msgspec.structs.astuple(sent)], read=[*read])
     elif not part.is_input:
         raise _other_class(part)
+
+
+def _refuse_bytes(plain: Any, model: Any) -> None:
+    """Outside a model they are written in base64, which Pydantic takes for their text."""
+    parts = [plain] if getattr(model, "model_config", {}).get("val_json_bytes") != "base64" else []
+    for part in parts:
+        if isinstance(part, _BYTES) and part:
+            name = type(model).__name__
+            raise Changed(f"`bytes` would arrive as their base64 text; pass a `{name}` itself")
+        if isinstance(part, (dict, *_ARRAYS)):
+            parts += part.values() if isinstance(part, dict) else part
+        elif _hints.is_record(type(part)):
+            parts += _shown(part).values()
 
 
 def _json_names(record: Any) -> dict[str, str]:

@@ -61,6 +61,20 @@ def has_outer_validator(adopted: type) -> bool:
     return any(type(note).__name__.endswith("Validator") for note in notes)
 
 
+@functools.cache
+def may_change_input(cls: type) -> bool:
+    """Whether it has a validator at any depth, or a setting that changes text."""
+    parts, entered = [_adapter(cls).core_schema], set()
+    for part in parts:
+        if isinstance(part, dict | list | tuple) and id(part) not in entered:
+            entered.add(id(part))
+            parts += [*part, *part.values()] if isinstance(part, dict) else part
+        if isinstance(part, dict) and (part.get("post_init") or part.get("custom_init")):
+            return True
+    changers = ("function-", "strip_whitespace", "to_lower", "to_upper", "coerce_numbers")
+    return any(it.removeprefix("str_").startswith(changers) for it in parts if isinstance(it, str))
+
+
 def may_read_other_names(cls: Any) -> bool:
     """Whether its input may have keys that it uses, but does not write."""
     if not (decorators := getattr(cls, "__pydantic_decorators__", None)):
@@ -84,6 +98,8 @@ def adopt(where: str, hint: Any) -> type:
         _with_floats.add(cls)
     try:
         _adapter(cls).rebuild()
+        # A function would have to work this out anew in each run.
+        may_change_input(cls)
     except Exception as error:
         raise TypeError(f"{where}: {str(error).splitlines()[0]}") from None
     return cls
@@ -113,45 +129,6 @@ def encode(value: Any, exclude: Any = None) -> Any:
     return _native.call_apart(_adapter, cls).dump_python(
         value, mode="json", by_alias=True, round_trip=True, warnings=False, exclude=exclude
     )
-
-
-def encode_without_unset(value: Any, for_any_base: bool = False) -> Any:
-    """Leaves out what was never set, so that the callee's `exclude_unset` does so too.
-
-    A form `for_any_base` keeps the members for which a base class has another default.
-    """
-    return encode(value, _unset(value, for_any_base) or None)
-
-
-def shows_if_set(cls: Any, name: str) -> bool:
-    """Whether a callee can tell that this member was given. A `Literal`, which may tell the models
-    of a union apart, is always sent."""
-    if not is_model(cls):
-        return False
-    return typing.get_origin(cls.__pydantic_fields__[name].annotation) is not Literal
-
-
-def _is_default(cls: type, name: str, value: Any) -> bool:
-    """It is also true if the class has no such member."""
-    if not (field := getattr(cls, "__pydantic_fields__", {}).get(name)):
-        return True
-    is_empty = field.default_factory in (list, dict, set)
-    return bool(value == (field.default_factory() if is_empty else field.default))
-
-
-def _unset(value: Any, for_any_base: bool) -> dict[Any, Any]:
-    found: dict[Any, Any] = {}
-    if is_model(type(value)) and not value.__pydantic_root_model__:
-        for name in value.__pydantic_fields__:
-            if name not in value.model_fields_set and shows_if_set(type(value), name):
-                readers = type(value).__mro__ if for_any_base else [type(value)]
-                if all(_is_default(it, name, getattr(value, name, None)) for it in readers):
-                    found[name] = True
-        value = vars(value)
-    if isinstance(value, dict | list | tuple):
-        parts = value.items() if isinstance(value, dict) else enumerate(value)
-        return {at: inner for at, part in parts if (inner := _unset(part, for_any_base))} | found
-    return found
 
 
 def constraint_check(where: str, classes: abc.Iterable[type], notes: list[Any]) -> Check:

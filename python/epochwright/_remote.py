@@ -10,7 +10,7 @@ import msgspec
 from ._declaration import declare
 from ._entity import Entity
 from ._index import AsyncQuery, Query
-from ._repeats import other_forms, without_inherited_defaults
+from ._repeats import as_earlier_by_name, earlier_form, other_forms
 from ._set_order import sorted_json
 
 Q = TypeVar("Q", Query, AsyncQuery)
@@ -75,7 +75,9 @@ class Remote:
 
         def call(*args: Any, **named: Any) -> Any:
             json = arguments.send(*args, **named)
-            others = functools.partial(other_forms, arguments, json)
+            others = functools.partial(
+                other_forms, arguments, json, earlier_form(arguments, args, named)
+            )
             return send(Call(entity._name, key, name, json, decode, function.read_only, others))
 
         return call
@@ -84,7 +86,7 @@ class Remote:
 def _call_by_name(entity: str, key: str, function: str, arguments: dict[str, Any]) -> Call:
     json = sorted_json(arguments)
     # The caller may have changed its objects by the time that this is needed.
-    short = sorted_json(arguments, without_inherited_defaults) if json.count(b"{") > 1 else json
+    short = sorted_json(arguments, as_earlier_by_name) if json.count(b"{") > 1 else json
     return Call(
         entity, key, function, json, msgspec.json.decode, False, lambda: [*{short} - {json}]
     )

@@ -12,11 +12,12 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
+from msgspec import inspect as kinds
 
-from . import _pydantic
+from . import _unset
 from ._arguments import Arguments
 from ._entity import Abort
-from ._hashing import all_parts, class_of
+from ._hashing import class_of, type_info
 from ._json import without_unset
 from ._set_order import sorted_json
 from ._stored import is_identical
@@ -25,31 +26,53 @@ from ._stored import is_identical
 _MAX_FORMS = 64
 #: Changes decoded JSON in place.
 _Edit = Callable[[dict[str, Any]], None]
+#: The keys and indexes that lead to a part of decoded JSON.
+_Path = tuple[str | int, ...]
 
-#: How earlier clients wrote a model in a call by name, whose types they do not know.
-without_inherited_defaults = msgspec.json.Encoder(
-    enc_hook=functools.partial(_pydantic.encode_without_unset, for_any_base=True)
-).encode
+#: How earlier clients wrote a model.
+_as_earlier = _unset.encoder(_unset.Form.EARLIER)
+as_earlier_by_name = _unset.encoder(_unset.Form.EARLIER_BY_NAME)
 
 
-def other_forms(arguments: Arguments, json: bytes) -> list[bytes]:
+def earlier_form(
+    arguments: Arguments, args: tuple[Any, ...], named: dict[str, Any]
+) -> bytes | None:
+    """It must be made at once, since the caller may go on to change its objects."""
+    if not arguments.has_validators:
+        return None
+    given = dict(zip(arguments.type.__struct_fields__, args, strict=False), **named)
+    return sorted_json(given, _as_earlier)
+
+
+def other_forms(arguments: Arguments, json: bytes, earlier: bytes | None) -> list[bytes]:
     """The likeliest come first."""
+    forms = _edited_forms(arguments, json, json)
+    if earlier and earlier != json:
+        pairs = itertools.zip_longest(forms, _edited_forms(arguments, json, earlier))
+        forms = [*dict.fromkeys(filter(None, itertools.chain(*pairs)))]
+    return forms[:_MAX_FORMS]
 
+
+def _edited_forms(arguments: Arguments, json: bytes, start: bytes) -> list[bytes]:
     def edited(edits: Sequence[_Edit]) -> bytes:
-        plain = msgspec.json.decode(json)
+        plain = msgspec.json.decode(start)
         for edit in edits:
             edit(plain)
         return msgspec.json.encode(plain)
 
-    def is_another_form(form: bytes) -> bool:
+    def is_same_call(form: bytes) -> bool:
         with contextlib.suppress(Exception, Abort):
-            return form != own and is_identical(arguments.decode(form), arguments.decode(json))
+            return is_identical(arguments.decode(form), arguments.decode(json))
         return False
 
-    own = edited(())
-    groups = [[it for it in group if is_another_form(edited([it]))] for group in _edits(arguments)]
-    choices = itertools.islice(_choices(groups[0], groups[1:]), 4 * _MAX_FORMS)
-    return [*filter(is_another_form, dict.fromkeys(map(edited, choices)))][:_MAX_FORMS]
+    def is_useful(edit: _Edit) -> bool:
+        return (form := edited([edit])) != unedited and is_same_call(form)
+
+    unedited = edited(())
+    groups = [[*filter(is_useful, it)] for it in _edits(arguments, msgspec.json.decode(start))]
+    choices = [*itertools.islice(_choices(groups[0], groups[1:]), 4 * _MAX_FORMS)]
+    forms = dict.fromkeys(map(edited, choices if start is json else [(), *choices]))
+    return [*itertools.islice(filter(is_same_call, forms), _MAX_FORMS)]
 
 
 def _choices(parameters: list[_Edit], records: list[list[_Edit]]) -> Iterator[Sequence[_Edit]]:
@@ -64,15 +87,40 @@ def _choices(parameters: list[_Edit], records: list[list[_Edit]]) -> Iterator[Se
         yield from itertools.combinations(every, count)
 
 
-def _edits(arguments: Arguments) -> Iterator[list[_Edit]]:
+def _edits(arguments: Arguments, plain: dict[str, Any]) -> Iterator[list[_Edit]]:
     """Those that add or leave out a parameter, and for each record those that drop a member."""
     yield [*_toggles(arguments)]
-    for kind in itertools.islice(all_parts(arguments.type), 1, None):
-        fields = getattr(kind, "fields", ())
-        names = {getattr(kind, "tag_field", None), *(it.encode_name for it in fields)}
-        optional = (it for it in fields if not it.required)
-        unseen = (it for it in optional if not _pydantic.shows_if_set(class_of(kind), it.name))
-        yield [functools.partial(_drop, names, it.encode_name) for it in unseen]
+    found: dict[Any, tuple[Any, list[_Path]]] = {}
+    for kind, path in _records(plain, type_info(arguments.type)):
+        if path:
+            found.setdefault(kind.cls, (kind, []))[1].append(path)
+    for kind, paths in found.values():
+        places = enumerate(kind.fields, start=getattr(kind, "tag", None) is not None)
+        unseen = (it for it in places if not _unset.shows_if_set(class_of(kind), it[1].name))
+        yield [functools.partial(_drop, paths, it.encode_name, place) for place, it in unseen]
+
+
+def _records(whole: Any, declared: kinds.Type) -> Iterator[tuple[Any, _Path]]:
+    """Each part of decoded JSON that may be a record, with that record's type."""
+    parts: list[tuple[Any, Any, _Path]] = [(whole, declared, ())]
+    for plain, kind, path in parts:
+        if not isinstance(plain, dict | list):
+            continue
+        keys = [*plain] if isinstance(plain, dict) else [*range(len(plain))]
+        types: dict[Any, Any] = {}
+        if isinstance(kind, kinds.Metadata | kinds.UnionType):
+            inner = kind.types if isinstance(kind, kinds.UnionType) else [kind.type]
+            parts += ((plain, it, path) for it in inner)
+        elif hasattr(kind, "fields"):
+            yield kind, path
+            places = enumerate(kind.fields, start=getattr(kind, "tag", None) is not None)
+            types = {key: it.type for place, it in places for key in (place, it.encode_name)}
+        elif isinstance(kind, kinds.TupleType):
+            types = dict(enumerate(kind.item_types))
+        elif isinstance(kind, kinds.DictType | kinds.CollectionType):
+            item = kind.value_type if isinstance(kind, kinds.DictType) else kind.item_type
+            types = dict.fromkeys(keys, item)
+        parts += ((plain[key], types[key], (*path, key)) for key in keys if key in types)
 
 
 def _toggles(arguments: Arguments) -> Iterator[_Edit]:
@@ -90,13 +138,10 @@ def _toggle(name: str, default: bytes, arguments: dict[str, Any]) -> None:
         arguments[name] = msgspec.json.decode(default)
 
 
-def _drop(members: set[str | None], name: str, arguments: dict[str, Any]) -> None:
-    """From every object that may be the record with these members."""
-    parts = [*arguments.values()]
-    for part in parts:
-        if isinstance(part, dict):
-            if part.keys() <= members:
-                part.pop(name, None)
-            parts += part.values()
-        elif isinstance(part, list):
-            parts += part
+def _drop(paths: list[_Path], name: str, place: int, arguments: dict[str, Any]) -> None:
+    """A record that is an array also loses the members after this one."""
+    for path in paths:
+        # Another edit may have dropped the whole record.
+        with contextlib.suppress(LookupError):
+            record: Any = functools.reduce(lambda it, key: it[key], path, arguments)  # type: ignore[index]
+            del record[name if isinstance(record, dict) else slice(place, None)]

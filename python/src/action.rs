@@ -64,7 +64,7 @@ impl Action {
             let continuations = Continuations { then: then?, failed: failed?, undo: undo? };
             crate::function::check_json(arguments)
                 .map_err(|problem| Stop::abort("unreadable_arguments", problem.to_string()))?;
-            frame.has_effects = true;
+            frame.changes.count += 1;
             let call = (index, text(arguments).expect("JSON is text"));
             actions::start(
                 functions,

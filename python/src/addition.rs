@@ -99,7 +99,7 @@ impl Addend {
             if !frame.fields.is_in_use(field)
                 && plain.is_some_and(|it| frame.scope.add(addend.integer, it))
             {
-                frame.fields.has_written = true;
+                frame.changes.count += 1;
                 return Ok(None);
             }
             frame.fields.get(field, frame.scope).map(Some)

@@ -329,7 +329,7 @@ impl epochwright_engine::Application for Functions {
                     key: invocation.key,
                     scope,
                     fields: Fields::default(),
-                    has_effects: false,
+                    changes: Default::default(),
                     stop: None,
                     aborts: Vec::new(),
                     printed: Default::default(),

@@ -131,6 +131,7 @@ impl Field {
             field.begin_use(frame, entity)?;
             frame.fields.read_addends(this.py(), frame.scope)?;
             frame.fields.set(this, value);
+            frame.changes.count += 1;
             Ok(())
         })
     }
@@ -337,6 +338,17 @@ pub(crate) fn sealed_values(py: Python<'_>) -> (Vec<Py<PyAny>>, Py<PyDict>) {
 impl Fields {
     pub(crate) fn is_in_use(&self, field: &Bound<'_, Field>) -> bool {
         self.current.iter().any(|slot| slot.field.is(field))
+    }
+
+    /// How many are in use.
+    pub(crate) fn used(&self) -> usize {
+        self.current.len()
+    }
+
+    /// Whether one has changed that came into use after the first `used`.
+    pub(crate) fn has_changed_beyond(&mut self, py: Python<'_>, used: usize) -> Result<bool, Stop> {
+        let mut later = self.current.iter_mut().skip(used);
+        later.try_fold(false, |so_far, slot| Ok(so_far || slot.has_changed(py)?))
     }
 
     /// Comes before anything that may change a field, since Python reads a left side before the right.

@@ -16,6 +16,7 @@ use crate::field::Fields;
 use crate::interpreter::{NewContext, in_new_context, without_exception};
 use crate::interrupt::Interruptible;
 use crate::output::PartialLine;
+use crate::read_only::Changes;
 use crate::recursion::{OwnLimit, check_limit, with_full_limit};
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
@@ -31,8 +32,7 @@ pub(crate) struct Frame<'a> {
     pub(crate) key: &'a str,
     pub(crate) scope: &'a mut dyn Scope,
     pub(crate) fields: Fields,
-    /// It has changed a sorted map or a timer, emitted an event, or deleted its entity.
-    pub(crate) has_effects: bool,
+    pub(crate) changes: Changes,
     /// The first stop, which decides the outcome.
     pub(crate) stop: Option<Stop>,
     /// The `Abort`s that were made while it ran. One that was raised counts even if it was caught.
@@ -163,6 +163,11 @@ impl Frame<'_> {
         true
     }
 
+    /// It knows of a change in place only once the fields are saved.
+    pub(crate) fn has_changed(&self) -> bool {
+        self.changes.count > 0 || self.fields.has_written
+    }
+
     pub(crate) fn call(
         &mut self,
         py: Python<'_>,
@@ -261,7 +266,7 @@ pub(crate) fn delete() -> PyResult<()> {
         frame.fields.read_addends(frame.py, frame.scope)?;
         Caller::save(frame, None)?;
         frame.fields = Fields::default();
-        frame.has_effects = true;
+        frame.changes.count += 1;
         frame.scope.delete();
         Ok(())
     })
@@ -273,7 +278,7 @@ pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
         crate::function::check_json(json).map_err(|problem| {
             Stop::abort("bad_event", format!("the event's value is not JSON: {problem}"))
         })?;
-        frame.has_effects = true;
+        frame.changes.count += 1;
         frame.scope.emit(topic, json);
         Ok(())
     })
@@ -282,7 +287,7 @@ pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
 #[pyfunction]
 pub(crate) fn cancel_timer(name: &str) -> PyResult<()> {
     Frame::with_engine(|frame| {
-        frame.has_effects = true;
+        frame.changes.count += 1;
         epochwright_engine::cancel_timer(frame.scope, name)
     })
 }

@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 use crate::aborts::raise_caught_abort;
 use crate::frame::{Frame, isolated};
 use crate::proof::Proof;
+use crate::read_only;
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Function {
@@ -103,7 +104,15 @@ impl Function {
         let arguments = function.encode_arguments(args, kwargs)?;
         Frame::with(|frame| {
             let id = frame.functions.id_of(this)?;
-            let json = frame.call(py, id, key, arguments.as_bytes(), result_used)?;
+            let mut json = if frame.changes.asks_callees {
+                frame.call(py, id, key, &read_only::asking(arguments.as_bytes(), result_used), true)
+            } else {
+                frame.call(py, id, key, arguments.as_bytes(), result_used)
+            }?;
+            if json.last() == Some(&read_only::HAS_CHANGED) {
+                json.pop();
+                frame.changes.count += 1;
+            }
             if !result_used {
                 return Ok(py.None());
             }
@@ -134,7 +143,7 @@ impl Function {
         let arguments = encoded.as_bytes();
         Frame::with_engine(|frame| {
             let function = frame.functions.id_of(this)?;
-            frame.has_effects = true;
+            frame.changes.count += 1;
             frame.scope.schedule(
                 name,
                 time,
@@ -170,6 +179,17 @@ impl Function {
 
     /// Runs the method, inside its frame.
     pub(crate) fn run(&self, py: Python<'_>, invocation: Invocation<'_>) -> PyResult<Json> {
+        let asked = read_only::asked(invocation.arguments);
+        Frame::if_running(|frame| frame.changes.asks_callees = self.read_only || asked.is_some());
+        let Some((arguments, result_used)) = asked else { return self.run_method(py, invocation) };
+        let mut json = self.run_method(py, Invocation { arguments, result_used, ..invocation })?;
+        Frame::if_running(|frame| {
+            json.extend(frame.has_changed().then_some(read_only::HAS_CHANGED))
+        });
+        Ok(json)
+    }
+
+    fn run_method(&self, py: Python<'_>, invocation: Invocation<'_>) -> PyResult<Json> {
         let arguments = match self.parse(py, invocation.arguments) {
             Ok(arguments) => self.unpack_arguments.bind(py).call1((arguments,))?,
             Err(problem) => {
@@ -182,12 +202,10 @@ impl Function {
         raise_caught_abort(py)?;
         Frame::with(|frame| {
             frame.fields.save(py, frame.scope)?;
-            if self.read_only && (frame.has_effects || frame.fields.has_written) {
-                let epochwright_engine::Function { entity, name, .. } = &self.identity;
-                let message = format!("{entity}.{name} is `@read_only`, but it changed something");
-                return Err(Stop::abort("not_read_only", message));
+            if self.read_only && frame.has_changed() {
+                return Err(read_only::refusal(&self.identity.to_string()));
             }
-            Ok(())
+            frame.changes.culprit.as_deref().map(read_only::refusal).map_or(Ok(()), Err)
         })?;
         if !invocation.result_used {
             if self.is_result_constrained {

@@ -33,7 +33,7 @@ impl JobSource {
                 then: then.map(|it| frame.functions.id_of(&it)).transpose()?,
                 name,
             };
-            frame.has_effects = true;
+            frame.changes.count += 1;
             jobs::start(frame.functions, frame.scope, (frame.entity_type, frame.key), job).map(drop)
         })
     }
@@ -42,7 +42,7 @@ impl JobSource {
 #[pyfunction]
 pub(crate) fn cancel_job(name: &str) -> PyResult<()> {
     Frame::with_engine(|frame| {
-        frame.has_effects = true;
+        frame.changes.count += 1;
         jobs::cancel(frame.functions, frame.scope, name)
     })
 }

@@ -42,6 +42,7 @@ mod module_state;
 mod output;
 mod proof;
 mod reachability;
+mod read_only;
 mod recursion;
 mod sorted_map;
 mod stamp;
@@ -133,6 +134,7 @@ mod _native {
         module_state::{add_stamp, import_apart, keep_modules, renew_stamp},
         output::{log, write_output},
         proof::Proof,
+        read_only::call_read_only,
         recursion::{add_frames, call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},
         stamp::dict_version,

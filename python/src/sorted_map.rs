@@ -81,12 +81,12 @@ impl MapField {
     }
 
     fn put(&self, key: &[u8], value: Option<&[u8]>) -> PyResult<()> {
-        Frame::if_running(|frame| frame.has_effects = true);
+        Frame::if_running(|frame| frame.changes.count += 1);
         self.with_scope(|scope, field| scope.put_entry(field, key, value))
     }
 
     fn clear(&self) -> PyResult<()> {
-        Frame::if_running(|frame| frame.has_effects = true);
+        Frame::if_running(|frame| frame.changes.count += 1);
         self.with_scope(|scope, field| scope.clear_entries(field))
     }
 }

@@ -60,10 +60,12 @@ class Cart(Entity):
 """
 
 EDGE_APP = """
+import math
 from epochwright import Entity
 
 # Only shallow calls fill this cache, so running a deep call again does not help it.
-PREPARED = set()
+# It is a library's, or it would be emptied after each call.
+PREPARED = math.prepared = set()
 
 def prepare(frames=20):
     return prepare(frames - 1) if frames else True

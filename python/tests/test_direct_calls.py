@@ -4,16 +4,22 @@
 import enum
 import functools
 from collections import Counter
+from dataclasses import make_dataclass
 from decimal import Decimal
-from typing import Annotated, Generic, TypeVar
+from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import pytest
 from msgspec import Meta
+from pydantic import Field, create_model
 
 from epochwright import Abort, Aborted, CallError, Entity, Rejected, Value, internal, read_only
 from epochwright.testing import Kit
 
 CLOSED = Abort("closed")
+
+
+class NoFunds(LookupError, Abort):
+    code, message = "no_funds", ""
 
 
 class Purse(Entity):
@@ -54,6 +60,7 @@ class Purse(Entity):
         ("self._pay('Abort(\"poor\")')", "poor"),
         ("Purse.pay(self, 'CLOSED')", "closed"),
         ("self._pay('CLOSED')", "closed"),
+        ("self._pay('NoFunds()')", "no_funds"),
         ("self.pay('KeyError(1)')", "exception: KeyError"),
         ("self.add('5')", "unreadable_arguments"),
         ("self.run('1.5')", "unreadable_result"),
@@ -113,6 +120,15 @@ def test_a_decorator_that_mentions_a_function_does_not_pass_on_its_marks():
 
 
 class Auditor(Entity):
+    notes: list[int] = []
+
+    def run(self, code: str) -> None:
+        eval(code)
+
+    @read_only
+    def peek(self, code: str) -> None:
+        eval(code)
+
     @read_only
     def look(self, code: str) -> int:
         return Purse("ada").run(code)
@@ -121,18 +137,50 @@ class Auditor(Entity):
         return Auditor("other").look(code) + Purse("ada").add(1)
 
 
-@pytest.mark.xfail(strict=True, reason="K20: a callee does not know who has called it")
-def test_what_a_read_only_function_calls_may_change_nothing():
+@pytest.mark.parametrize(
+    "code", ["self.add(5)", "Purse('bo').add(5)", "Purse('bo').catch('self.emit(\"a\", 1)') or 0"]
+)
+def test_what_a_read_only_function_calls_may_change_nothing(code):
     auditor = Kit(Auditor, Purse).entity(Auditor, "a")
-    for code in ("self.add(5)", "Purse('bo').add(5)"):
-        with pytest.raises(CallError, match="not_read_only"):
-            auditor.ask(code)
+    with pytest.raises(CallError, match="not_read_only"):
+        auditor.ask(code)
+    with pytest.raises(CallError, match="not_read_only"):
+        auditor.run(f"self.look({code!r})")
     assert auditor.ask("self.cents") == 1
+    with pytest.raises(Aborted, match="closed"):
+        auditor.look(f"({code}) + self._pay('CLOSED')")
 
 
-def test_a_type_argument_must_keep_the_constraints_of_its_bound():
-    positive = Annotated[int, Meta(gt=0)]
-    T = TypeVar("T", bound=positive)
+@pytest.mark.parametrize("code", ["setattr(self, 'notes', [])", "self.notes.append(1)"])
+def test_nor_may_one_that_is_called_through_self(code):
+    auditor = Kit(Auditor, Purse).entity(Auditor, "a")
+    with pytest.raises(CallError, match="not_read_only: auditor.peek"):
+        auditor.run(f"self.peek({code!r})")
+    auditor.run(f"{code}, self.peek('self.notes'), {code}, Purse('ada').add(1)")
+
+
+@pytest.mark.xfail(strict=True, reason="K20: it cannot be told from the caller's own change")
+def test_not_even_in_a_list_that_its_caller_has_read():
+    with pytest.raises(CallError, match="not_read_only"):
+        Kit(Auditor).entity(Auditor, "a").run("self.notes, self.peek('self.notes.append(1)')")
+
+
+Positive = Annotated[int, Meta(gt=0)]
+
+
+@pytest.mark.parametrize(
+    ("bound", "narrow", "wide"),
+    [
+        (Positive, Positive, int),
+        (Positive, Annotated[int, Field(ge=5)], Annotated[int, Meta(ge=0)]),
+        (Annotated[int, Field(gt=0)], Annotated[int, Field(gt=0)], Annotated[int, Field(lt=0)]),
+        (Annotated[int, Meta(gt=0, title="count")], Positive, int),
+        (tuple[Positive, Positive], tuple[Positive, Positive], tuple[Positive, int]),
+        (Positive | str | None, str | None, int | None),
+    ],
+)
+def test_a_type_argument_must_keep_the_constraints_of_its_bound(bound, narrow, wide):
+    T = TypeVar("T", bound=bound)
 
     class Box(Value, Generic[T]):
         it: T
@@ -143,9 +191,9 @@ def test_a_type_argument_must_keep_the_constraints_of_its_bound():
 
         return Kit(Shelf, compare_processes=False)
 
-    kit(positive)
+    kit(narrow)
     with pytest.raises(TypeError, match="from the bound"):
-        kit(int)
+        kit(wide)
 
 
 Kind = enum.Enum("Kind", {"REFUND": "refund"})
@@ -162,3 +210,50 @@ class Ledger(Entity):
 
 def test_plain_data_takes_the_declared_class_and_the_rest_is_not_copied():
     assert Kit(Ledger).entity(Ledger, "a").refund() == "True 36 2"
+
+
+Approved, Declined = (create_model(it, cents=int) for it in ("Approved", "Declined"))
+Patch = create_model("Patch", more=(dict[str, Any], {}), credit=(Decimal, 0))
+Line = make_dataclass("Line", [("cents", int), ("side", Literal["buy", "sell"])])
+Euros = make_dataclass("Euros", [("cents", int)])
+SAME, REFUSED = object(), object()
+
+
+@pytest.mark.parametrize(
+    ("hint", "value", "expected"),
+    [
+        (Approved | Declined, Declined(cents=5), SAME),
+        (Patch, Patch(more={"price": Decimal(15)}), SAME),
+        (Annotated[list[Any], Meta(max_length=3)], [b"a", {1: 2}], SAME),
+        (list[float], (float("inf"), 1), SAME),
+        (set[str], ["a", "a"], {"a"}),
+        (Euros, {"cents": 5}, Euros(5)),
+        (Euros, {"cents": 5, "currency": "JPY"}, REFUSED),
+        (Euros, Line(5, "buy"), REFUSED),
+        (Kind, enum.Enum("Other", {"CHARGE": "refund"}).CHARGE, REFUSED),
+        (str, b"abc", REFUSED),
+        (Line, Line("5", "buy"), REFUSED),
+        (list[Line] | None, [Line(5, "BUY")], REFUSED),
+    ],
+)
+def test_a_value_passes_as_it_is_or_as_if_it_were_sent(hint, value, expected):
+    arrived = []
+
+    class Desk(Entity):
+        def take(self, it: hint) -> None:
+            arrived.append(it)
+
+        def give(self) -> hint:
+            return value
+
+        def run(self, is_result: bool) -> None:
+            arrived.append(self.give()) if is_result else self.take(value)
+
+    desk = Kit(Desk, compare_processes=False).entity(Desk, "a")
+    for is_result in False, True:
+        if expected is REFUSED:
+            with pytest.raises(Aborted, match="unreadable"):
+                desk.run(is_result)
+        else:
+            desk.run(is_result)
+            assert arrived[-1] is value if expected is SAME else arrived[-1] == expected

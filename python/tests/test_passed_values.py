@@ -5,7 +5,7 @@ import enum
 import random
 from collections import Counter
 from dataclasses import make_dataclass
-from datetime import UTC, datetime, timedelta, timezone
+from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any, TypedDict, get_args
 from uuid import UUID
@@ -13,7 +13,15 @@ from zoneinfo import ZoneInfo
 
 import msgspec
 import pytest
-from pydantic import BaseModel, PydanticUserError, SecretStr, create_model, field_validator
+from pydantic import (
+    BaseModel,
+    Field,
+    PydanticUserError,
+    RootModel,
+    SecretStr,
+    create_model,
+    field_validator,
+)
 
 from epochwright import Aborted, Attempt, Entity, Rejected, SortedMap, Value, action
 from epochwright.testing import Kit
@@ -242,6 +250,10 @@ class Fan(BaseModel):
         (Seat, {"rowNumber": 1, "guests": 2}, None),
         (set[int], [1, 1], {1}),
         (bytes, "abcd", None),
+        (create_model("File", data=bytes), {"data": b"hello!"}, None),
+        (create_model("Rate", it=float), {"it": Decimal("0.1234567890123456789012")}, None),
+        (create_model("Counts", it=dict[int, int]), {"it": {"1": 2, "01": 3}}, None),
+        (Wait := create_model("Wait", it=timedelta), {"it": 5}, Wait(it=5)),
         (Fan, {"name": b"ada"}, None),
         (make_dataclass("Label", [("name", str)]), {"name": b"ada"}, None),
         (dict[str, Any], {"a": (1,), "b": Counter("x")}, {"a": [1], "b": {"x": 1}}),
@@ -277,6 +289,20 @@ def test_an_argument_for_a_dict_neither_loses_nor_gains_a_models_unset_members()
 )
 def test_a_result_whose_json_is_right_reaches_only_clients(hint, value, read):
     assert travel(hint, value) == {"reply": read, "event": as_json(value)}
+
+
+class Tagged(BaseModel):
+    tags: list[str] = Field(default_factory=lambda: ["new"])
+    pickup: Pickup = Field(default_factory=Pickup)
+    day: date = Field(default_factory=lambda: date.today())
+
+
+@pytest.mark.parametrize("is_in_root", [False, True])
+def test_a_member_stays_unset_if_the_callee_is_sure_to_make_the_same(is_in_root):
+    value = RootModel[list[Tagged]]([Tagged()]) if is_in_root else Tagged()
+    found = travel(type(value), value)
+    for way in "client", "argument", "timer", "job", "action":
+        assert (found[way].root[0] if is_in_root else found[way]).model_fields_set == {"day"}
 
 
 def test_a_call_by_name_has_all_of_a_models_members():

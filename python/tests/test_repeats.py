@@ -1,11 +1,15 @@
 # mypy: ignore-errors
 """A line that makes a call with an ID gets the first reply whenever it runs again."""
 
+import json
+from typing import NamedTuple
+
 import pytest
-from pydantic import BaseModel
+from pydantic import BaseModel, Field, RootModel
 
 from cluster import run, up
-from epochwright import Client, Rejected
+from epochwright import Client, Entity, Rejected, Value
+from epochwright._remote import Remote
 from epochwright._set_order import sorted_json
 
 APP = """
@@ -86,6 +90,58 @@ def test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client(tmp_p
         for other in [(6,), (5, ["gift"])]:
             with pytest.raises(Rejected, match="id_reused"):
                 deposit("old", *other)
+
+
+class Order(BaseModel):
+    cents: int
+    note: Note = Field(default_factory=Note)
+
+
+class Pair(NamedTuple):
+    cents: int
+    note: str = ""
+
+
+class Money(Value):
+    cents: int
+    currency: str
+
+
+class Payment(Value):
+    cents: int
+    fee: Money
+    currency: str = "EUR"
+
+
+PAYMENT = Payment(5, Money(1, "JPY")), {"cents": 5, "fee": {"cents": 1, "currency": "JPY"}}
+
+
+def forms(entity, value):
+    call = Remote(entity, "a", lambda call: call).take(it=value)
+    return [json.loads(form)["it"] for form in (call.arguments, *call.other_forms())]
+
+
+@pytest.mark.parametrize(
+    ("value", "first"),
+    [
+        (Order(cents=5), {"cents": 5}),
+        (Order(cents=5), {"cents": 5, "note": {}}),
+        (RootModel[list[Note]]([Note()]), [{}]),
+        (RootModel[list[Note]]([Note()]), [{"text": ""}]),
+        (Pair(5), [5]),
+        PAYMENT,
+    ],
+)
+def test_a_repeat_tries_the_form_of_an_earlier_version_or_client(value, first):
+    class Till(Entity):
+        def take(self, it: type(value)) -> None: ...
+
+    assert first in forms(Till, value)
+
+
+@pytest.mark.xfail(strict=True, reason="W67: a call by name does not know the callee's defaults")
+def test_so_does_a_repeat_by_name():
+    assert PAYMENT[1] in forms("till", PAYMENT[0])
 
 
 def test_a_set_in_a_models_extra_member_is_sorted():
