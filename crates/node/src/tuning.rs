@@ -230,6 +230,8 @@ pub(crate) struct GuardTuning {
     /// How long a crashed thread waits for the watchdog. The crash may have broken the watchdog
     /// too, and then the process ends normally.
     pub(crate) suspension: Duration,
+    /// The engine may take this long between two calls, however low `--call-time` is.
+    pub(crate) min_hang: Duration,
     /// The signal handlers' own stack, which they need after a stack overflow.
     pub(crate) handler_stack_bytes: usize,
     /// Limits the logging of application panics, which can happen in every call.
@@ -570,6 +572,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         report_timeout: Duration::from_secs(2),
         watchdog_tick: Duration::from_millis(25),
         suspension: Duration::from_secs(10),
+        min_hang: Duration::from_secs(2),
         handler_stack_bytes: 128 << 10,
         panic_log_interval: Duration::from_secs(1),
     },

@@ -216,6 +216,7 @@ impl World {
             | ControlRecord::Upgrade(_)
             | ControlRecord::TopicChange(_)
             | ControlRecord::SlowCall(_)
+            | ControlRecord::Hang(_)
             | ControlRecord::Cancellation(_)
             | ControlRecord::UpgradeRefusal(_) => {}
             ControlRecord::TimeConfirmation(confirmation) => {

@@ -220,6 +220,13 @@ impl ControlLog {
                 }
                 is_accepted
             }
+            ControlRecord::Hang(view) => {
+                let is_accepted = *view <= self.view_number();
+                if is_accepted {
+                    self.metadata.quarantine.streak.hang(*view);
+                }
+                is_accepted
+            }
             ControlRecord::CrashReport(crash_report) => {
                 let epoch = self.last_epoch();
                 self.view.is_some() && self.metadata.quarantine.accept(crash_report, epoch)

@@ -163,4 +163,6 @@ pub enum ControlRecord {
     TimeConfirmation(TimeConfirmation),
     SlowCall(SlowCall),
     Cancellation(Cancellation),
+    /// A worker's engine has hung outside any function in this view, so that worker restarts.
+    Hang(ViewNumber),
 }

@@ -162,6 +162,7 @@ impl Coordinator {
             | ControlRecord::Drain(_)
             | ControlRecord::TimeConfirmation(_)
             | ControlRecord::SlowCall(_)
+            | ControlRecord::Hang(_)
             | ControlRecord::Cancellation(_)
             | ControlRecord::Lease(_) => {
                 return;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ViewNumber;
 use crate::control::encoding::is_default;
 use crate::tuning::TUNING;
 
@@ -16,6 +17,9 @@ pub(crate) struct Streak {
     /// How many more were not counted, because they came late or ended all the workers of a machine.
     #[serde(skip_serializing_if = "is_default")]
     excused: u8,
+    /// How many views a worker has reported as hung, modulo 256, and the last of them.
+    #[serde(skip_serializing_if = "is_default")]
+    hangs: Option<(u8, ViewNumber)>,
     /// The cuts since the last failure: how many, and the cluster's time at the first and the last.
     cuts: u32,
     first_cut: u64,
@@ -94,8 +98,29 @@ impl Streak {
         }
     }
 
+    /// A hang stops commits for far longer than a crash, so the first one starts screening.
+    pub(crate) fn hang(&mut self, view: ViewNumber) {
+        if self.is_calm() {
+            self.forget_failures();
+        }
+        let (count, last) = self.hangs.unwrap_or_default();
+        if view > last {
+            self.hangs = Some((count.wrapping_add(1), view));
+            self.recurrences = self.recurrences.max(TUNING.quarantine.recurrences_to_screen);
+            self.cuts = 0;
+        }
+    }
+
+    pub(crate) fn hang_patience(&self) -> u32 {
+        match self.hangs.filter(|_| !self.is_calm()) {
+            None => TUNING.quarantine.hang_patience,
+            Some((count, _)) if count % TUNING.quarantine.hangs_to_doubt > 0 => 1,
+            Some(_) => TUNING.quarantine.max_hang_patience,
+        }
+    }
+
     pub(crate) fn forget_failures(&mut self) {
-        (self.recurrences, self.excused) = (0, 0);
+        (self.recurrences, self.excused, self.hangs) = (0, 0, None);
     }
 
     fn has_run_for(&self, time: Duration) -> bool {
@@ -130,4 +155,18 @@ fn failures_that_come_seconds_apart_start_screening_later() {
     };
     assert_eq!(failures_until_screening(1_900_000), Some(3));
     assert_eq!(failures_until_screening(2_000_000), Some(7));
+}
+
+#[test]
+fn one_hang_starts_screening_and_shortens_the_next_ones_until_a_calm() {
+    let mut streak = Streak::default();
+    [0, 20_000_000].into_iter().for_each(|time| streak.cut(time));
+    for view in 1..=17 {
+        (0..3).for_each(|_| streak.hang(view));
+        streak.fail(Loss::Partial);
+        assert!(streak.screens());
+        assert_eq!(streak.hang_patience(), if view == 16 { 10 } else { 1 });
+    }
+    [30_000_000, 40_000_000].into_iter().for_each(|time| streak.cut(time));
+    assert_eq!((streak.screens(), streak.hang_patience()), (false, 5));
 }

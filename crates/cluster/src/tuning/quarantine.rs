@@ -51,6 +51,12 @@ pub(crate) struct Quarantine {
     /// The breaker opens after this many recurrences. Screening has not helped by then, so new bad input keeps
     /// arriving, or it was admitted earlier.
     pub(crate) recurrences_to_shed: u8,
+    /// An engine counts as hung after this many times a call's limit outside functions. The next few hangs
+    /// get only one, so that the four which commits may need take under 30 s.
+    pub(crate) hang_patience: u32,
+    /// Every so many hangs in a row, and in a recovery, it gets `max_hang_patience`, in case it is only slow.
+    pub(crate) hangs_to_doubt: u8,
+    pub(crate) max_hang_patience: u32,
     /// A suspect's first hold, in which others commit.
     pub(crate) min_hold: Duration,
     /// Holds double up to this, so that a request is tried again within minutes of a fix.
@@ -107,6 +113,9 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     soon: Duration::from_secs(2),
     max_excused: 4,
     recurrences_to_shed: 4,
+    hang_patience: 5,
+    hangs_to_doubt: 16,
+    max_hang_patience: 10,
     min_hold: Duration::from_millis(2500),
     max_hold: Duration::from_secs(160),
     batch_memory: Duration::from_secs(60),

@@ -58,6 +58,7 @@ pub use observation::{Observation, RecoveryTimes, StandbyCount};
 pub use peer_message::PeerMessage;
 
 use crate::overload::EpochSizer;
+use crate::tuning::TUNING;
 use crate::{Activity, Condition, Hop, ProgressCounter, View, ViewNumber, Wait};
 use checkpoint::store_watch::StoreWatch;
 use context::{Context, Wake};
@@ -180,6 +181,15 @@ impl Worker {
 
     pub fn next_effect(&mut self) -> Option<Effect> {
         self.context.effects.pop_front()
+    }
+
+    /// For how many times a call's limit the next `advance` may go on outside functions, before it counts
+    /// as [hung](crate::ControlRecord::Hang).
+    pub fn hang_patience(&self) -> u32 {
+        match self.phase {
+            Phase::Running(_) => self.context.history.log().quarantine().streak.hang_patience(),
+            _ => TUNING.quarantine.max_hang_patience,
+        }
     }
 
     /// What to tell the coordinators.

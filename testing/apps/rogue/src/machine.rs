@@ -2,7 +2,7 @@
 //!
 //! SIGUSR1 sets the wall clock back by a year, and SIGUSR2 sets it forward. `ROGUE_DAYS_AHEAD` makes it
 //! wrong from the start. A limit on file sizes makes writes fail, as on a full disk. A function can also
-//! arrange for the process to be killed after it returns.
+//! arrange for the process to be killed, or to hang, after it returns.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -16,13 +16,17 @@ const YEAR_SECONDS: i64 = 365 * 24 * 3600;
 static SHIFT_SECONDS: AtomicI64 = AtomicI64::new(0);
 
 thread_local! {
-    static IS_DOOMED: Cell<bool> = const { Cell::new(false) };
+    static FATE: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
-/// Has the process killed when this thread next reads the wall clock, which the engine thread does
+/// Has this thread repeat `fate` for ever when it next reads the wall clock, which the engine thread does
 /// between steps.
-pub(crate) fn doom() {
-    IS_DOOMED.set(true);
+pub(crate) fn doom(fate: fn()) {
+    FATE.set(Some(fate));
+}
+
+pub(crate) fn die() {
+    _ = nix::sys::signal::raise(nix::sys::signal::SIGKILL);
 }
 
 /// Stands for a bug in the runtime: one of its threads crashes with a lock that the caller then needs.
@@ -62,8 +66,8 @@ pub(crate) fn rig() {
 unsafe extern "C" fn clock_gettime(clock: libc::clockid_t, time: *mut libc::timespec) -> c_int {
     // SAFETY: the caller passes a place to write the time.
     unsafe {
-        if clock == libc::CLOCK_REALTIME && IS_DOOMED.get() {
-            libc::raise(libc::SIGKILL);
+        while let Some(fate) = FATE.get().filter(|_| clock == libc::CLOCK_REALTIME) {
+            fate();
         }
         let status = libc::syscall(libc::SYS_clock_gettime, clock, time);
         if status == 0 && clock == libc::CLOCK_REALTIME {

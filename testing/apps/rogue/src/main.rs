@@ -152,7 +152,9 @@ fn indulge(vice: &str) {
             let mut killer = std::process::Command::new("sh");
             _ = killer.args(["-c", "kill -9 $PPID"]).status();
         }
-        "poison" => machine::doom(),
+        "poison" => machine::doom(machine::die),
+        "spin later" => machine::doom(std::hint::spin_loop),
+        "sleep later" => machine::doom(thread::park),
         "wait for the pool" => {
             POOL.crash();
             loop {

@@ -95,6 +95,7 @@ impl History {
             | ControlRecord::ScreenedBatch(_)
             | ControlRecord::TimeConfirmation(_)
             | ControlRecord::SlowCall(_)
+            | ControlRecord::Hang(_)
             | ControlRecord::Cancellation(_)
             | ControlRecord::Upgrade(_)
             | ControlRecord::TopicChange(_)

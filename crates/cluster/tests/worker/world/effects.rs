@@ -199,6 +199,7 @@ impl World {
                 unreachable!("no worker appends it")
             }
             ControlRecord::SlowCall(_) => "slow call".into(),
+            ControlRecord::Hang(_) => "hang".into(),
             ControlRecord::Cancellation(_) => "cancellation".into(),
             ControlRecord::TimeConfirmation(_) => "confirmation of the time".into(),
             ControlRecord::Drain(_) => "drain".into(),

@@ -7,7 +7,7 @@
 //! view already has a quarantine decision. SIGKILL cannot be caught, so the next start finds the
 //! call in a `crash_marker` instead. If the call itself sends that signal, the `exit_trap` shows it.
 //! Each of the other `threads` has a mark that tells whether the application started it.
-//! A run that hangs on a guess is first given to the `interrupter`.
+//! A run that hangs on a guess is first given to the `interrupter`. The time between calls is watched by `hangs`.
 //!
 //! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
 
@@ -15,6 +15,7 @@ mod charges;
 mod crash_handlers;
 mod crash_marker;
 mod exit_trap;
+mod hangs;
 mod interrupter;
 mod monitor;
 mod threads;
@@ -29,6 +30,7 @@ use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
 use epochwright_engine::{Application, FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
+pub(super) use hangs::HangWatch;
 pub(crate) use threads::mark_runtime_threads;
 use tokio::runtime::Handle;
 pub(super) use watchdog::{IS_STOPPING, replace_process};
@@ -115,6 +117,7 @@ pub(super) struct CallGuard {
     application: Arc<dyn Application>,
     runtime: Handle,
     slot: CallSlot,
+    progress: hangs::EngineProgress,
     /// See [`Monitor::reached`].
     reach: AtomicU32,
     /// How often the run has been [given a guess](Monitor::predicted).
@@ -151,6 +154,7 @@ impl CallGuard {
             log,
             runtime,
             slot,
+            progress: hangs::EngineProgress::default(),
             reach,
             charged,
             guesses,

@@ -105,6 +105,7 @@ impl Monitor for CallMonitor {
         while self.guard.slot.read().is_some_and(|(run, _)| crash_handlers::blames(run)) {
             std::thread::park();
         }
+        self.guard.progress.advance();
         self.guard.slot.leave();
         if self.has_left_crash_marker.take() {
             self.guard.crash_marker.leave();

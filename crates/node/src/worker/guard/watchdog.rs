@@ -28,11 +28,11 @@ use crate::tuning::TUNING;
 
 /// The kernel's statistics of the engine thread.
 #[derive(Clone, Copy)]
-struct Usage {
-    is_asleep: bool,
+pub(super) struct Usage {
+    pub(super) is_asleep: bool,
     /// It has a CPU, or waits for one.
     is_runnable: bool,
-    cpu: Duration,
+    pub(super) cpu: Duration,
     /// The resident memory of the whole process.
     resident_bytes: u64,
 }
@@ -182,7 +182,7 @@ pub(in crate::worker) fn replace_process() -> ! {
 
 impl Usage {
     /// The fields are those of proc_pid_stat(5), which counts them from 1.
-    fn read(stat: &File) -> Option<Self> {
+    pub(super) fn read(stat: &File) -> Option<Self> {
         let mut line = [0; 1024];
         let length = stat.read_at(&mut line, 0).ok()?;
         let (_, from_third) = str::from_utf8(&line[..length]).ok()?.rsplit_once(") ")?;

@@ -91,6 +91,50 @@ fn input_that_kills_the_only_worker_is_quarantined() {
     is_quarantined(1);
 }
 
+/// No supervisor restarts these workers.
+fn commits_resume_beside_hangs(workers: usize) {
+    let rig = Rig::start(workers);
+    rig.client.await_workers(workers);
+    let poison = [line("bad", "bad", "commit", json!({"vice": "sleep later"}))];
+    let (client, is_over) = (rig.client.clone(), AtomicBool::new(false));
+    let longest = thread::scope(|scope| {
+        let ending = Ending(&is_over);
+        let other = scope.spawn(|| keep_committing(&client, "other", &is_over));
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                assert_eq!(client.attempt(&poison), None);
+                thread::sleep(Duration::from_millis(100));
+            }
+        });
+        eventually("a quarantine", || logs(&rig).contains("quarantined a request").then_some(()));
+        drop(ending);
+        other.join().unwrap()
+    });
+    println!("another client waited for at most {longest:.1?}");
+    assert!(longest < PROMISED);
+    assert!(!logs(&rig).contains("reported the call"));
+    assert_eq!(rig.client.call("after", "bad", "add")["result"], 1);
+    rig.client.await_workers(workers);
+}
+
+#[test]
+fn input_that_hangs_one_worker_after_another_is_quarantined() {
+    commits_resume_beside_hangs(3);
+}
+
+#[test]
+fn input_that_hangs_the_only_worker_is_quarantined() {
+    commits_resume_beside_hangs(1);
+}
+
+#[test]
+fn a_worker_that_spins_outside_any_function_restarts() {
+    let rig = Rig::start(1);
+    assert_eq!(rig.client.attempt(&[line("bad", "bad", "commit", json!({"vice": "spin later"}))]), None);
+    eventually("a restart", || (logs(&rig).matches("worker: listening").count() > 1).then_some(()));
+    assert!(logs(&rig).contains("hangs outside any function"));
+}
+
 #[test]
 fn workers_that_freeze_in_quick_succession_start_no_screening() {
     let rig = Rig::start(7);
