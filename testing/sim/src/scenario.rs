@@ -94,8 +94,6 @@ impl RunConfig {
                 idle_checkpoint_gap: millis(rng, &[1000, 30_000]),
                 unsaved_bytes: pick(rng, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
                 unsaved_time: millis(rng, &[5, 200, 20_000, 20_000]),
-                // Otherwise no run would write enough to reach the limit on time.
-                unsaved_output_bytes: 0,
                 inline_output_bytes: pick(rng, &[0, 0, 600, usual.inline_output_bytes]),
                 trim_gap: millis(rng, &[0, 200, 2000]),
                 retention: Retention {
@@ -145,6 +143,12 @@ impl RunConfig {
     /// Some logs take no attachments. On others, only the smaller outputs fit in them.
     pub(crate) fn draw_attaching(&mut self, rng: &mut SeededRng) {
         self.settings.attached_output_bytes = pick(rng, &[0, 0, 1000, 4 << 20, 4 << 20]);
+    }
+
+    /// No run writes enough to reach the usual limit on a redo, so half of them have a tiny one.
+    pub(crate) fn draw_redo_limit(&mut self, rng: &mut SeededRng) {
+        let usual = self.settings.unsaved_output_bytes;
+        self.settings.unsaved_output_bytes = pick(rng, &[0, 2000, usual, usual]);
     }
 
     /// Gives workers the memory for standbys. Those are often fed more than their owners can keep.

@@ -84,6 +84,7 @@ impl World {
         if seed & crate::CRAMPED_SEEDS != 0 {
             config.cramp(&mut aside);
         }
+        config.draw_redo_limit(&mut aside);
         let application = match config.hot_calls {
             _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),

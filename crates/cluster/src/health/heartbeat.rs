@@ -110,6 +110,8 @@ pub struct SelfCheck {
     pub store_test: StoreTest,
     /// The test that a coordinator has asked for during the checkpoint in flight, or the recovery.
     pub large_test: StoreTest,
+    /// The test of many names that goes with it, unless this worker itself waits for the store.
+    pub survey: StoreTest,
     /// No gateway is connected to it.
     pub lacks_gateway: bool,
     pub engine: EngineState,

@@ -62,6 +62,8 @@ pub struct Tick {
     pub store_test: bool,
     /// Test the store for a late part of this size, and then call [`Liveness::large_test_finished`].
     pub large_test: Option<u64>,
+    /// Write and read small objects under many names, and then call [`Liveness::survey_finished`].
+    pub survey: bool,
     /// The peers, by incarnation, that have just stopped answering. Pass them to the worker.
     pub fallen_silent: Vec<u64>,
     /// Set when it changes whether neither the log nor a coordinator answers. Pass it to the worker.
@@ -207,6 +209,7 @@ impl Liveness {
         let cpu_probe = self.begin_cpu_probe(now);
         let store_test = self.store_tests.begin(now, condition);
         let large_test = self.store_tests.begin_large(condition);
+        let survey = large_test.is_some() && self.store_tests.begin_survey(condition);
         let answered =
             self.reached.get(&Service::Log).map_or(self.heard_at, |at| self.heard_at.max(*at));
         let is_cut_off = now - answered >= TUNING.detection.blocking;
@@ -220,6 +223,7 @@ impl Liveness {
             cpu_probe,
             store_test,
             large_test,
+            survey,
             fallen_silent,
             is_cut_off,
             sleep,
@@ -319,6 +323,11 @@ impl Liveness {
         self.store_tests.finish_large(has_passed);
     }
 
+    /// A survey passes if every name was prompt.
+    pub fn survey_finished(&mut self, has_passed: bool) {
+        self.store_tests.finish_survey(has_passed);
+    }
+
     /// Records a sign of life from the engine's thread. After the first, a thread that gives none
     /// counts as blocked.
     pub fn engine_seen(&mut self, now: Duration, state: EngineState) {
@@ -374,6 +383,7 @@ impl Liveness {
             lost_time: self.lost_time(),
             store_test: self.store_tests.result(now),
             large_test: self.store_tests.large_result(condition),
+            survey: self.store_tests.survey_result(condition),
             lacks_gateway: self.lacks_gateway,
             engine: self.engine_state(now),
             progress: self.progress.read(),

@@ -6,13 +6,14 @@
 //!
 //! A coordinator may also ask for a test that is as large as a late part, and writes the same object on every
 //! worker. A member runs one of those for each checkpoint or recovery. After a pass, only a larger one can follow.
+//! A member that is not late itself then also *surveys* many names, to see whether a part of the store is slow.
 
 use std::time::Duration;
 
 use epochwright_engine::Epoch;
 
 use crate::tuning::TUNING;
-use crate::{Activity, Condition, StoreTest, ViewNumber};
+use crate::{Activity, Condition, StoreTest, ViewNumber, Wait};
 
 /// The time until a failed test with a large object may be repeated. Such tests make a slow store slower.
 const LARGE_TEST_PAUSE: Duration = Duration::from_secs(100);
@@ -31,6 +32,8 @@ pub(super) struct StoreTests {
     /// The last large test, and the view and the checkpoint, if any, during which it began.
     large: Option<(StoreTest, (ViewNumber, Option<Epoch>))>,
     large_bytes: u64,
+    /// The survey that began with that test.
+    survey: StoreTest,
     /// When a failure of that test is forgotten, so that a coordinator can ask for another.
     large_failure_expires: Option<Duration>,
     /// The size of the large test that a coordinator has asked for since the last tick.
@@ -85,6 +88,25 @@ impl StoreTests {
     pub(super) fn finish_large(&mut self, has_passed: bool) {
         if let Some((test, _)) = &mut self.large {
             *test = if has_passed { StoreTest::Passed } else { StoreTest::Failed };
+        }
+    }
+
+    /// Returns whether a survey goes with the large test that has just begun.
+    pub(super) fn begin_survey(&mut self, condition: Condition) -> bool {
+        let is_late =
+            condition.wait == Wait::Store || condition.checkpoint.is_some_and(|it| !it.is_saved);
+        self.survey = if is_late { StoreTest::NotNeeded } else { StoreTest::Open };
+        !is_late
+    }
+
+    pub(super) fn finish_survey(&mut self, has_passed: bool) {
+        self.survey = if has_passed { StoreTest::Passed } else { StoreTest::Failed };
+    }
+
+    pub(super) fn survey_result(&self, condition: Condition) -> StoreTest {
+        match self.large_result(condition) {
+            StoreTest::NotNeeded => StoreTest::NotNeeded,
+            _ => self.survey,
         }
     }
 

@@ -22,6 +22,7 @@ impl Store {
     /// Runs for two minutes, in which `hold_up` says what waits in each view. Returns the number of evictions.
     fn run(self, hold_up: impl Fn(&mut Rig, usize)) -> usize {
         let mut rig = Rig::running_on_machines(WORKERS, 4);
+        rig.has_slow_names = (0..256).any(|name| self.hangs(&format!("write-test-{name}")));
         for (index, worker) in rig.workers.iter_mut().enumerate() {
             worker.small_tests_hang = self.hangs(&format!("write-test-{index}"));
             worker.fails_large_tests = self.hangs("write-test");
@@ -59,6 +60,7 @@ fn objects_that_hang_in_a_checkpoint_evict_nobody() {
 fn a_single_slow_part_evicts_nobody() {
     for small_tests_hang in [false, true] {
         let mut rig = Rig::running(6);
+        rig.has_slow_names = true;
         hold_up_checkpoint(&mut rig, 5);
         rig.workers[5].small_tests_hang = small_tests_hang;
         assert_eq!(rig.run(120_000), 0);
@@ -67,10 +69,24 @@ fn a_single_slow_part_evicts_nobody() {
 
 #[test]
 fn two_workers_whose_parts_hang_for_good_go_although_they_pass_every_test() {
+    for (has_slow_names, seconds) in [(false, 26), (true, 160)] {
+        let mut rig = Rig::running_on_machines(6, 2);
+        rig.has_slow_names = has_slow_names;
+        hold_up_checkpoint(&mut rig, 5);
+        rig.workers[0].has_saved = Some(false);
+        assert!((0..seconds).any(|_| rig.run(1000) > 0));
+        assert_eq!(rig.members(), [1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn two_workers_whose_loads_hang_for_good_go_although_they_pass_every_test() {
     let mut rig = Rig::running_on_machines(6, 2);
-    hold_up_checkpoint(&mut rig, 5);
-    rig.workers[0].has_saved = Some(false);
-    assert!((0..160).any(|_| rig.run(1000) > 0));
+    for index in [0, 5] {
+        let worker = &mut rig.workers[index];
+        (worker.stuck, worker.wait) = (Some(Activity::Loading), Wait::Store);
+    }
+    assert!((0..26).any(|_| rig.run(1000) > 0));
     assert_eq!(rig.members(), [1, 2, 3, 4]);
 }
 
@@ -97,14 +113,14 @@ fn objects_that_hang_in_a_recovery_cost_at_most_one_guess() {
 fn an_eviction_that_did_not_help_is_not_repeated_before_a_checkpoint() {
     let mut rig = Rig::running(6);
     hold_up_checkpoint(&mut rig, 5);
-    assert_eq!((rig.run(154_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
     hold_up_checkpoint(&mut rig, 4);
-    for _ in 0..260 {
+    for _ in 0..120 {
         rig.run(1000);
         assert!(rig.members().contains(&4));
     }
     rig.announce_checkpoint();
-    assert!((0..154).any(|_| rig.run(1000) > 0 && !rig.members().contains(&4)));
+    assert!((0..16).any(|_| rig.run(1000) > 0 && !rig.members().contains(&4)));
 }
 
 #[test]

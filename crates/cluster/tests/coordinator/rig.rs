@@ -79,6 +79,8 @@ pub(crate) struct Rig {
     pub(crate) workers: Vec<Worker>,
     pub(crate) frozen: Vec<Node>,
     pub(crate) cuts: Vec<[Node; 2]>,
+    /// Some of the names that a survey of the store tries are slow.
+    pub(crate) has_slow_names: bool,
     /// The log answers probes and reads, but takes no record from anyone.
     pub(crate) is_log_read_only: bool,
     /// Each with the number of records that it has read.
@@ -137,6 +139,7 @@ impl Rig {
             version: 0,
             upgrade: None,
             rival_upgrade: None,
+            has_slow_names: false,
             incarnations: 0,
             workers_a_machine: usize::MAX,
             zones: None,
@@ -363,6 +366,9 @@ impl Rig {
         let hangs = |bytes| worker.fails_large_tests || bytes > worker.max_upload;
         if worker.large_test_ends.take_if(|end| *end <= now).is_some() {
             worker.liveness.large_test_finished(!hangs(*worker.large_tests.last().unwrap()));
+        }
+        if tick.survey {
+            worker.liveness.survey_finished(!self.has_slow_names);
         }
         if let Some(bytes) = tick.large_test {
             let (bytes, timeout) = TUNING.detection.large_test(bytes);

@@ -152,12 +152,6 @@ pub(crate) fn hold_up_checkpoint(rig: &mut Rig, late: usize) {
     }
 }
 
-/// The same, but this worker can write nothing large, whatever its name.
-fn hang_uploads(rig: &mut Rig, worker: usize) {
-    hold_up_checkpoint(rig, worker);
-    rig.workers[worker].fails_large_tests = true;
-}
-
 /// Four workers, of which the last two have much the largest parts.
 fn with_large_parts() -> Rig {
     let mut rig = Rig::running(4);
@@ -174,7 +168,7 @@ fn slow_down_store(rig: &mut Rig) {
 #[test]
 fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() {
     let mut rig = with_large_parts();
-    hang_uploads(&mut rig, 3);
+    hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
     slow_down_store(&mut rig);
@@ -193,7 +187,7 @@ fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() 
 fn a_store_that_is_slow_for_all_parts_does_not_evict_one_worker_after_another() {
     let mut rig = Rig::running(4);
     rig.workers.iter_mut().for_each(|worker| worker.part_bytes = 5_000_000);
-    hang_uploads(&mut rig, 3);
+    hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
     slow_down_store(&mut rig);
@@ -247,7 +241,6 @@ fn a_large_test_counts_only_for_its_own_checkpoint() {
 #[test]
 fn a_worker_whose_large_writes_hang_goes_although_those_of_the_first_tester_hang_too() {
     let mut rig = with_one_large_part();
-    hang_uploads(&mut rig, 5);
     rig.workers[4].fails_large_tests = true;
     assert_eq!((rig.run(23_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
 }
@@ -288,10 +281,10 @@ fn nobody_goes_if_the_large_writes_of_all_workers_hang() {
 #[test]
 fn a_second_worker_whose_large_writes_hang_goes_although_it_has_much_the_largest_part() {
     let mut rig = with_large_parts();
-    hang_uploads(&mut rig, 3);
+    hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
-    hang_uploads(&mut rig, 2);
+    hold_up_checkpoint(&mut rig, 2);
     assert!(time_to_next_view(&mut rig) < 20_000, "the second worker stays");
     assert_eq!(rig.members(), [0, 1]);
 }
@@ -302,10 +295,10 @@ fn a_second_worker_whose_large_writes_hang_goes_within_30_seconds() {
     for (worker, bytes) in rig.workers.iter_mut().zip([1_000_000, 2_000_000, 5_000_000, 0]) {
         worker.part_bytes = bytes;
     }
-    hang_uploads(&mut rig, 3);
+    hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
-    hang_uploads(&mut rig, 2);
+    hold_up_checkpoint(&mut rig, 2);
     assert!(time_to_next_view(&mut rig) < 20_000, "the second worker stays");
     assert_eq!(rig.members(), [0, 1]);
 }
@@ -314,7 +307,7 @@ fn a_second_worker_whose_large_writes_hang_goes_within_30_seconds() {
 fn once_checkpoints_are_prompt_the_next_worker_that_cannot_save_goes_as_soon() {
     let mut rig = Rig::running(4);
     for late in [3, 2] {
-        hang_uploads(&mut rig, late);
+        hold_up_checkpoint(&mut rig, late);
         assert_eq!((rig.run(16_000), rig.members()), (1, Vec::from_iter(0..late)));
         rig.kill(late);
         for _ in 0..2 {

@@ -5,7 +5,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [standbys=] [state=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [redo=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [standbys=] [state=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
@@ -78,7 +78,7 @@ impl Runner for World {
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
                         .map_or(Duration::MAX, Duration::from_millis),
-                    unsaved_output_bytes: 0,
+                    unsaved_output_bytes: arguments.lookup_parse("redo")?.unwrap_or(Settings::default().unsaved_output_bytes),
                     ..Settings::default()
                 };
                 let application = Arc::new(Counter::new(version, stride));

@@ -52,6 +52,7 @@ struct Shared {
     was_member: AtomicBool,
     is_cut_off: AtomicBool,
     store_test_is_due: Notify,
+    survey_is_due: Notify,
     /// The size of the last late part for which a large test of the store has fallen due.
     large_tests: watch::Sender<u64>,
     time: Mutex<CarriedTime>,
@@ -83,6 +84,7 @@ impl HealthReporter {
             was_member: AtomicBool::new(false),
             is_cut_off: AtomicBool::new(false),
             store_test_is_due: Notify::new(),
+            survey_is_due: Notify::new(),
             large_tests: watch::Sender::new(0),
             time: Mutex::default(),
             coordinator_times: Mutex::new(vec![CarriedTime::default(); coordinators.len()].into()),
@@ -224,6 +226,22 @@ impl HealthReporter {
         });
     }
 
+    /// Runs `survey` whenever many names of the store must be tried. It returns whether all were prompt.
+    pub(crate) fn survey_store_with<F>(&self, survey: impl Fn() -> F + Send + 'static)
+    where
+        F: Future<Output = bool> + Send + 'static,
+    {
+        let shared = Arc::clone(&self.shared);
+        self.runtime.spawn(async move {
+            loop {
+                shared.survey_is_due.notified().await;
+                let passed = survey().await;
+                tracing::info!(passed, "tried many names, to see whether all of the store is prompt");
+                shared.liveness.lock().survey_finished(passed);
+            }
+        });
+    }
+
     /// Runs `test` whenever the store must be tested with a write of some size. It returns whether that worked.
     pub(crate) fn test_store_with<F>(&self, test: impl Fn(u64) -> F + Clone + Send + 'static)
     where
@@ -266,6 +284,9 @@ impl Shared {
             }
             if let Some(bytes) = tick.large_test {
                 self.large_tests.send_replace(bytes);
+            }
+            if tick.survey {
+                self.survey_is_due.notify_one();
             }
             if tick.ping {
                 self.pings.send_replace(());

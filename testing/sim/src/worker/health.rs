@@ -23,6 +23,9 @@ pub(super) async fn beat(Host { world, process }: Host) {
                 && !world.has_trouble(NetworkFault::NoUploads(process.node))
                 && world.round_trip(process.node, Node::Store).is_some();
             process.liveness.borrow_mut().large_test_finished(passes);
+            if tick.survey {
+                process.liveness.borrow_mut().survey_finished(passes);
+            }
         }
         if tick.ping {
             ping(&world, &process);

@@ -10,8 +10,9 @@
 //! Nor do those of the other members, since the store may have become busy. So another of them must pass next.
 //!
 //! A worker can also have a fault that no test shows. So suspects that hold up a recovery go without a test
-//! if they are alone, or alone with their machine. Those that only hold up a checkpoint do so once it is far
-//! later than slow objects make it, since calls go on meanwhile and a new view begins it again. Both are
+//! if they are alone, or alone with their machine. Otherwise the store gets the benefit of the doubt, unless
+//! another member has *surveyed* many names and found none slow. Then they go, and so does a minority on
+//! several machines. If some names are slow, they go once a checkpoint is far later than that explains. All are
 //! guesses. Until a checkpoint shows that one has helped, or those workers have ended, there is no second.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,9 +24,12 @@ use crate::coordinator::heartbeats::{ClusterHealth, Entry};
 use crate::tuning::TUNING;
 use crate::{Member, StoreTest, View};
 
-/// How long a checkpoint waits for workers that pass their tests. A view's first takes three requests in a
+/// How long a checkpoint waits for workers that pass their tests, if some names are slow. A view's first takes three requests in a
 /// row, and a slow part of a store can take 40 s for each.
 const UNEXPLAINED_SAVE: Duration = Duration::from_secs(150);
+/// The same for workers of several machines, if no name is slow. Commits may have stopped, and must resume
+/// within 30 s.
+const UNEXPLAINED_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub(super) struct SameObject {
@@ -100,12 +104,14 @@ impl SameObject {
             && (suspects.len() == 1 || health.any_worker(|it| it.member.machine() != machine));
         let lately = now.saturating_sub(TUNING.detection.blocking);
         let mut cases = since.iter().filter(|((_, symptom), _)| symptom.is_about_own_objects());
-        let may_guess = cases.any(|((_, symptom), since)| match symptom.lets_epochs_run() {
-            true => {
-                now >= *since + UNEXPLAINED_SAVE && (is_alone || suspects.len() <= others.len())
-            }
-            false => is_alone,
-        });
+        let surveyed = |result| health.heard.iter().any(|it| it.self_check.survey == result);
+        let is_store_prompt = surveyed(StoreTest::Passed) && !surveyed(StoreTest::Failed);
+        let may_guess = (is_alone || suspects.len() <= others.len())
+            && cases.any(|((_, symptom), since)| match symptom.lets_epochs_run() {
+                _ if is_store_prompt => is_alone || now >= *since + UNEXPLAINED_WAIT,
+                true => now >= *since + UNEXPLAINED_SAVE,
+                false => is_alone,
+            });
         if may_guess && !self.guessed.iter().any(|it| health.was_heard_after(*it, lately)) {
             return true;
         }

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod pacer;
+mod probes;
 mod retry;
 mod saver;
 
@@ -10,20 +11,18 @@ use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, LoadTicket, Settings, Snapshot};
 use epochwright_cluster::{
-    Checkpoint, ProgressCounter, TUNING as CLUSTER_TUNING, View, ViewNumber,
+    Checkpoint, ProgressCounter, View, ViewNumber,
 };
 use epochwright_engine::{
     Absent, Application, Changes, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
 };
 use epochwright_snapshot::{
-    Error, Insistent, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner,
+    Error, Insistent, LoadProgress, ObjectStore, Snapshots, TokioSpawner,
 };
-use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use self::pacer::Pacer;
 use self::retry::Retry;
@@ -33,8 +32,6 @@ use super::metrics::Metrics;
 use crate::paced_store::PacedStore;
 use crate::tuning::TUNING;
 use crate::upgrade::check_of;
-
-const TEST_OBJECT: &str = "write-test";
 
 pub(super) struct Storage {
     application: Arc<dyn Application>,
@@ -86,50 +83,6 @@ impl Storage {
             loads,
             clean,
             audit: None,
-        }
-    }
-
-    /// Returns a probe that checks whether the store answers at all. `store` must be a separate
-    /// client, because reads that are stuck on one replica can fill the main client's queue.
-    pub(super) fn probe(
-        &self,
-        store: Arc<dyn ObjectStore>,
-    ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
-        let runtime = self.inbox.runtime().clone();
-        move || {
-            let store = Arc::clone(&store);
-            let asking = runtime.spawn(async move {
-                !store.get("probe", Part::Last(1)).await.is_err_and(|error| error.is_transient())
-            });
-            asking.map(|answered| answered.unwrap_or(false)).boxed()
-        }
-    }
-
-    /// Returns a test that writes an object of some size and reads its end back. The names are few, so
-    /// nothing has to be cleaned up.
-    ///
-    /// A store takes the writes of one object in turn, and in a stall all workers test at once. With one
-    /// name, the tests of a large cluster would queue up until the store answered nothing else.
-    ///
-    /// `store` must be the client that saves checkpoints, so that only its name tells a test from an upload.
-    /// `reader` must be another, as for the [probe](Self::probe).
-    pub(super) fn write_test(
-        &self,
-        store: Arc<dyn ObjectStore>,
-        reader: Arc<dyn ObjectStore>,
-    ) -> impl Fn(u64) -> BoxFuture<'static, bool> + Clone + Send + use<> {
-        let (inbox, own) = (self.inbox.clone(), rand::random::<u8>());
-        move |bytes| {
-            let (store, reader) = (Arc::clone(&store), Arc::clone(&reader));
-            let end = CLUSTER_TUNING.detection.test_bytes;
-            let is_large = bytes as usize > end;
-            let name =
-                if is_large { TEST_OBJECT.into() } else { format!("{TEST_OBJECT}-{own:02x}") };
-            let testing = AbortOnDropHandle::new(inbox.runtime().spawn(async move {
-                store.put(&name, vec![0; end.max(bytes as usize)].into()).await.is_ok()
-                    && reader.get(&name, Part::Last(end as u64)).await.is_ok()
-            }));
-            testing.map(|passed| passed.unwrap_or(false)).boxed()
         }
     }
 
