@@ -107,12 +107,6 @@ impl Cut {
         }
     }
 
-    /// Whether a recovery by this version takes the epoch's outputs, and does not replay it. Another
-    /// version's writes would bypass the schema check.
-    pub(crate) fn can_be_redone_by(&self, version: u64) -> bool {
-        self.outputs.is_some() && (self.application == version || !self.binds_version())
-    }
-
     /// Its outputs that are not in the cut itself.
     pub(crate) fn logged_outputs(&self) -> impl Iterator<Item = (Location<'_>, Seal)> {
         let mut end = 0;

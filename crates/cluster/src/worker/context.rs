@@ -10,7 +10,7 @@ use epochwright_engine::{Engine, Epoch, SchemaHistory};
 
 use super::checkpoint::history::History;
 use super::{Effect, Now, Settings};
-use crate::Member;
+use crate::{Cut, Member};
 
 /// What stays the same for the life of a worker's process.
 #[derive(Clone, Debug)]
@@ -66,14 +66,35 @@ impl Context {
         taken.is_some_and(|accepted| accepted.cut().application != self.application())
     }
 
+    /// Whether the operator has let any version recover `epoch`, and accepted whatever a replay of it gives.
+    pub(super) fn is_waived(&self, epoch: Epoch) -> bool {
+        self.settings.accept_replay_through >= Some(epoch)
+    }
+
+    /// Whether a recovery takes the epoch's outputs, and does not replay it.
+    pub(super) fn can_redo(&self, cut: &Cut) -> bool {
+        cut.outputs.is_some() && (!self.is_foreign(cut) || self.is_waived(cut.epoch))
+    }
+
+    fn is_foreign(&self, cut: &Cut) -> bool {
+        cut.application != self.application() && cut.binds_version()
+    }
+
+    /// Whether a recovery takes writes that another version has made since the newest checkpoint.
+    pub(super) fn inherits_writes(&self) -> bool {
+        let last = self.settings.accept_replay_through.unwrap_or(0);
+        let mut waived = self.history.cuts(self.history.base() + 1..=last);
+        waived.any(|cut| self.is_foreign(cut) && cut.outputs.is_some())
+    }
+
     pub(super) fn is_clusters_version(&self) -> bool {
         self.history.log().version() == Some(self.application())
     }
 
-    /// The schema to check against when reading the newest checkpoint, if another version took it.
+    /// The schema to check against when reading the newest checkpoint and later writes, if another version made any.
     /// A cut needs every member, so a later cut of this version shows that all of it has passed.
     pub(super) fn schema_to_check(&self) -> Option<SchemaHistory> {
-        (self.inherits() && !self.is_clusters_version())
+        ((self.inherits() || self.inherits_writes()) && !self.is_clusters_version())
             .then(|| self.history.log().schema().clone())
     }
 }

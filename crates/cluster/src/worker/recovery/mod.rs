@@ -55,7 +55,7 @@ enum Stage {
 /// The last epoch that can be reached from `epoch` without a replay.
 fn last_to_redo(cx: &Context, epoch: Epoch) -> Epoch {
     let later = cx.history.cuts(epoch + 1..=Epoch::MAX);
-    let last = later.take_while(|cut| cut.can_be_redone_by(cx.application())).last();
+    let last = later.take_while(|cut| cx.can_redo(cut)).last();
     last.map_or(epoch, |cut| cut.epoch)
 }
 
@@ -81,12 +81,7 @@ fn check_replayable(cx: &Context) -> Result<(), Halt> {
 fn may_run(cx: &Context, cut: &Cut) -> bool {
     cut.application == cx.application()
         || is_source_version(cut.application)
-        || is_waived(cx, cut.epoch)
-}
-
-/// Whether the operator has accepted whatever a replay of `epoch` gives.
-fn is_waived(cx: &Context, epoch: Epoch) -> bool {
-    cx.settings.accept_replay_through >= Some(epoch)
+        || cx.is_waived(cut.epoch)
 }
 
 fn other_version(cx: &Context, &Cut { epoch, application: needed, .. }: &Cut) -> Halt {
@@ -267,7 +262,7 @@ impl Recovery {
         cx.engine.set_savepoint(epoch, epoch);
         self.times.replayed_epochs += 1;
         if report.digest != accepted.cut().digest {
-            if is_waived(cx, epoch) {
+            if cx.is_waived(epoch) {
                 tracing::warn!(epoch, "accepting a replay that differs from the first run");
                 self.has_diverged = true;
                 return Ok(());

@@ -3,12 +3,17 @@
 //! A load checks the checkpoint that it reads, large values included. From then on, each checkpoint that a
 //! replica takes is checked as it would be stored. The old version quiesces before it hands over, so its
 //! last checkpoint has everything, and only that one is left for the pause.
+//!
+//! A version that has crashed leaves writes after its last checkpoint. Those are checked before a promotion.
 
 use std::collections::VecDeque;
 
-use epochwright_engine::{Changes, SchemaHistory};
+use epochwright_engine::{Changes, Epoch, SchemaHistory};
 
-use crate::worker::Effect;
+use super::Replicas;
+use super::replica::{Contents, Role};
+use crate::ViewNumber;
+use crate::worker::{Context, Effect};
 
 #[derive(Default)]
 pub(super) struct Checks {
@@ -16,6 +21,30 @@ pub(super) struct Checks {
     pub(super) schema: Option<SchemaHistory>,
     waiting: Vec<Changes>,
     is_running: bool,
+    /// The last promotion for which the unsaved writes were added.
+    unsaved: Option<(ViewNumber, Epoch)>,
+}
+
+impl Replicas {
+    /// Has the owned partitions' writes up to `epoch` checked, if they are another version's. To get those,
+    /// each takes a checkpoint that is never announced.
+    pub(super) fn check_unsaved(&mut self, cx: &mut Context, epoch: Epoch) {
+        let promotion = (cx.history.view_number(), epoch);
+        let is_new = self.checks.unsaved.replace(promotion) != Some(promotion);
+        if !(is_new && cx.inherits_writes()) {
+            return;
+        }
+        let cut = cx.history.accepted(epoch).expect("a redo ends at a cut").cut();
+        for replica in self.all.values_mut().filter(|it| it.role == Role::Owner) {
+            if let Contents::Held(standby) = &mut replica.contents
+                && !cut.takes_checkpoint
+                && epoch > cx.history.base()
+            {
+                self.checks.add(Some(standby.checkpoint(epoch, cut.stamp.time)));
+            }
+        }
+        self.checks.advance(&mut cx.effects);
+    }
 }
 
 impl Checks {

@@ -86,7 +86,7 @@ impl Replicas {
         self.drop_unannounced(cx);
         let base = cx.history.base();
         // A replay needs all partitions at the same epoch.
-        if !cx.history.cuts(base + 1..=Epoch::MAX).all(|cut| cut.can_be_redone_by(cx.application()))
+        if !cx.history.cuts(base + 1..=Epoch::MAX).all(|cut| cx.can_redo(cut))
         {
             self.all.values_mut().for_each(|replica| replica.roll_back(base));
             self.read_cuts_after(&cx.history, base);
@@ -149,7 +149,7 @@ impl Replicas {
 
     /// The owned partitions that cannot get to the last cut by themselves, and how far they can.
     pub(super) fn gaps(&mut self, cx: &Context) -> Vec<(PartitionId, Epoch)> {
-        self.owned_mut().for_each(|replica| replica.extend_reach(&cx.history, cx.application()));
+        self.owned_mut().for_each(|replica| replica.extend_reach(cx));
         let owned = self.all.iter().filter(|(_, replica)| replica.role == Role::Owner);
         let gaps = owned.map(|(id, replica)| (*id, replica.reach));
         gaps.filter(|(_, reach)| *reach < cx.history.last_epoch()).collect()
@@ -159,7 +159,7 @@ impl Replicas {
     pub(super) fn filled_through(&mut self, cx: &Context, epoch: Epoch) {
         for replica in self.owned_mut() {
             replica.reach = replica.reach.max(epoch);
-            replica.extend_reach(&cx.history, cx.application());
+            replica.extend_reach(cx);
         }
     }
 
@@ -197,11 +197,11 @@ impl Replicas {
 
     /// Moves the owned partitions into the engine if they are all at `epoch`, and returns whether they were.
     pub(super) fn promote(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
-        if self.lacking() > 0
-            || self.is_saving_ahead()
-            || !self.has_applied(epoch)
-            || !self.checks.has_passed_all()
-        {
+        if self.lacking() > 0 || self.is_saving_ahead() || !self.has_applied(epoch) {
+            return false;
+        }
+        self.check_unsaved(cx, epoch);
+        if !self.checks.has_passed_all() {
             return false;
         }
         let base = cx.history.base();

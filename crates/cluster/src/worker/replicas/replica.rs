@@ -7,6 +7,7 @@ use bytes::Bytes;
 use epochwright_engine::{Changes, Engine, Epoch, PartitionId, Standby};
 
 use crate::ViewNumber;
+use crate::worker::Context;
 use crate::worker::checkpoint::history::History;
 
 /// A planned move no longer waits for a feed that has brought nothing for this long. By then its
@@ -145,11 +146,12 @@ impl Replica {
         self.parts.iter().take_while(|(name, _)| name.0 <= epoch).map(|(_, part)| part.len()).sum()
     }
 
-    /// Moves its reach over the cuts whose writes it has. `version` is this worker's.
-    pub(super) fn extend_reach(&mut self, history: &History, version: u64) {
+    /// Moves its reach over the cuts whose writes it has.
+    pub(super) fn extend_reach(&mut self, cx: &Context) {
+        let history = &cx.history;
         for cut in history.cuts(self.reach + 1..=Epoch::MAX) {
             // The members of a later view may have replayed such an epoch, and with other results.
-            let may_be_replayed = !cut.can_be_redone_by(version)
+            let may_be_replayed = !cx.can_redo(cut)
                 && cut.view < history.view_number()
                 && cut.epoch > history.base();
             let lacks_writes = self.find((cut.epoch, cut.view)).is_err()

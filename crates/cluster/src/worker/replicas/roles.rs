@@ -64,7 +64,7 @@ impl Replicas {
         let mut first_unread = history.last_epoch();
         for (id, role) in roles {
             if let Some(replica) = self.all.get_mut(&id) {
-                replica.extend_reach(history, cx.application());
+                replica.extend_reach(cx);
                 // The log may have dropped what is before the checkpoint.
                 let can_recover =
                     if replica.is_held() { replica.reach >= base } else { replica.at == base };

@@ -53,7 +53,9 @@ impl Replicas {
             for (bytes, standby) in loaded {
                 ahead.bytes_in_flight += bytes;
                 ahead.partitions.insert(standby.id());
-                changes.push((standby.id(), standby.take_unsaved()));
+                let unsaved = standby.take_unsaved();
+                self.checks.add(self.checks.schema.is_some().then(|| unsaved.clone()));
+                changes.push((standby.id(), unsaved));
                 if ahead.bytes_in_flight > limit / OBJECT_DIVISOR {
                     break;
                 }

@@ -94,7 +94,7 @@ impl Replicas {
         meter.is_side_work |= is_idle;
         let rest = self.all.range_mut(self.sweep.next..);
         for (id, replica) in rest.filter(|(_, replica)| replica.role != Role::Owner) {
-            replica.extend_reach(&cx.history, cx.application());
+            replica.extend_reach(cx);
             while replica.can_apply() {
                 if room == 0 {
                     self.sweep.next = *id;
@@ -112,7 +112,7 @@ impl Replicas {
     fn finish_sweep(&mut self, cx: &mut Context) {
         let (now, base) = (cx.now.elapsed, cx.history.base());
         for replica in self.all.values_mut().filter(|replica| replica.role != Role::Owner) {
-            replica.extend_reach(&cx.history, cx.application());
+            replica.extend_reach(cx);
             if replica.reach < base {
                 replica.stuck_since.get_or_insert(now);
             }
