@@ -412,7 +412,7 @@ impl Worker {
                     carryover: &mut self.carryover,
                     store: &mut self.store,
                     pressure: self.memory_guard.pressure,
-                    loads_standbys: self.replicas.is_loading(),
+                    oldest_load: self.replicas.loads_from(),
                     planned_view: self.replicas.planned_view.as_mut(),
                 };
                 let wake = running.advance(cx, &mut parts)?;

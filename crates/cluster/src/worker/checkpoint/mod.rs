@@ -2,5 +2,6 @@
 
 pub(crate) mod cuts;
 pub(crate) mod history;
+mod kept;
 pub(super) mod schedule;
 pub(super) mod store_watch;

@@ -16,8 +16,9 @@ use std::time::Duration;
 
 use epochwright_engine::{Epoch, PartitionId};
 
+use super::kept::KeptForLoads;
 use crate::worker::{Context, Effect, Halt, TrimPoint, Wake};
-use crate::{Checkpoint, ControlLog, ViewNumber};
+use crate::{ControlLog, ViewNumber};
 
 /// One partition's entries of one [kind](epochwright_engine::kind).
 pub(crate) type Stack = (PartitionId, u8);
@@ -65,9 +66,7 @@ pub(crate) struct StoreWatch {
     inspection: Inspection,
     /// The next trim, and its time. The delay protects readers that are a little behind.
     next_trim: Option<(TrimPoint, Duration)>,
-    /// The store is cleaned only up to this checkpoint, until this time, because standbys are being
-    /// loaded from it or from a later one. They need nothing from the logs.
-    pub(crate) kept_for_loads: Option<(Checkpoint, Duration)>,
+    pub(crate) kept_for_loads: KeptForLoads,
     /// The last view in which this was worker 0.
     trims_in: ViewNumber,
     /// The view in which the running audit began.
@@ -155,7 +154,7 @@ impl StoreWatch {
         let (now, newest) = (cx.now.elapsed, cx.history.base());
         if cx.history.checkpoint()?.view.number > last_view {
             // Another worker 0 has announced a checkpoint since, and may have trimmed further.
-            (self.next_trim, self.kept_for_loads) = (None, None);
+            (self.next_trim, self.kept_for_loads) = Default::default();
         }
         let mut next = self.next_trim.take();
         let due = next.take_if(|(old, at)| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochwright_engine::{PartitionId, StepSummary, Topic};
+use epochwright_engine::{Epoch, PartitionId, StepSummary, Topic};
 use serde::{Deserialize, Serialize};
 
 use crate::EventProgress;
@@ -45,8 +45,8 @@ pub(crate) struct EpochStatus {
     pub(crate) is_store_unsound: bool,
     /// Some worker reaches neither the log nor a coordinator, so the others report that for it.
     pub(crate) is_cut_off: bool,
-    /// Some worker is loading standbys, so cleaning the store waits.
-    pub(crate) loads_standbys: bool,
+    /// The oldest checkpoint from which any worker is loading standbys. The store must keep it.
+    pub(crate) oldest_load: Option<Epoch>,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(crate) saved: u16,
     /// The largest number of earlier epochs whose replies one worker still holds.
@@ -93,7 +93,7 @@ impl Merge for PeerSummary {
         ours.wants_checkpoint |= theirs.wants_checkpoint;
         ours.is_store_unsound |= theirs.is_store_unsound;
         ours.is_cut_off |= theirs.is_cut_off;
-        ours.loads_standbys |= theirs.loads_standbys;
+        ours.oldest_load = ours.oldest_load.into_iter().chain(theirs.oldest_load).min();
         ours.busy_permille += theirs.busy_permille;
         ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
         ours.draining += theirs.draining;

@@ -39,6 +39,11 @@ impl Replicas {
         self.loads.current.is_some()
     }
 
+    /// The checkpoint that it is loading from.
+    pub(crate) fn loads_from(&self) -> Option<Epoch> {
+        self.loads.current.map(|ticket| ticket.checkpoint)
+    }
+
     pub(crate) fn load_owned(&mut self, cx: &mut Context) {
         let absent = self.all.iter().filter(|(_, it)| it.role == Role::Owner && it.is_absent());
         self.load(cx, absent.map(|(id, _)| *id).collect(), None);
