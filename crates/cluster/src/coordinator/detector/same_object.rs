@@ -106,10 +106,15 @@ impl SameObject {
         let mut cases = since.iter().filter(|((_, symptom), _)| symptom.is_about_own_objects());
         let surveyed = |result| health.heard.iter().any(|it| it.self_check.survey == result);
         let is_store_prompt = surveyed(StoreTest::Passed) && !surveyed(StoreTest::Failed);
+        // A busy store makes many workers late, and may still be prompt with small objects.
+        let is_store_idle = is_store_prompt
+            && health.heard.iter().all(|it| it.self_check.large_test != StoreTest::Failed);
+        let bytes = tried.iter().map(|it| it.part_bytes()).max().unwrap_or(0);
+        let wait = UNEXPLAINED_WAIT + 3 * TUNING.detection.save_allowance(bytes);
         let may_guess = (is_alone || suspects.len() <= others.len())
             && cases.any(|((_, symptom), since)| match symptom.lets_epochs_run() {
-                _ if is_store_prompt => is_alone || now >= *since + UNEXPLAINED_WAIT,
-                true => now >= *since + UNEXPLAINED_SAVE,
+                _ if is_store_idle && now >= *since + wait => true,
+                true => (is_alone && is_store_prompt) || now >= *since + UNEXPLAINED_SAVE,
                 false => is_alone,
             });
         if may_guess && !self.guessed.iter().any(|it| health.was_heard_after(*it, lately)) {
