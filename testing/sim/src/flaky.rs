@@ -13,6 +13,11 @@ const FAULT_TIME: Duration = Duration::from_secs(60);
 
 /// Runs one seed.
 pub fn flaky(seed: u64, trace: bool) -> Run {
+    run(seed, trace, None)
+}
+
+/// `forced` is a service and the percentage of the time in which it fails, in place of the seed's.
+fn run(seed: u64, trace: bool, forced: Option<(Node, usize)>) -> Run {
     let configure = |world: &mut World| {
         // Among fewer, chance alone can fail just one worker for seconds, which is a real cut.
         world.config.workers = 6 + seed as usize % 5;
@@ -21,10 +26,10 @@ pub fn flaky(seed: u64, trace: bool) -> Run {
         world.size.set(world.config.workers);
         world.bad_calls = worker::BadCalls::default();
     };
-    crate::simulate(seed, trace, configure, play)
+    crate::simulate(seed, trace, configure, |world| play(world, forced))
 }
 
-async fn play(world: Rc<World>) {
+async fn play(world: Rc<World>, forced: Option<(Node, usize)>) {
     let workers = world.config.workers;
     nemesis::resize(&world, workers);
     (0..world.config.coordinators).for_each(|index| world.start_coordinator(index));
@@ -33,6 +38,8 @@ async fn play(world: Rc<World>) {
 
     let service = if world.one_in(3) { Node::Log } else { Node::Store };
     let (percent, in_turns) = (10 + world.below(86), world.one_in(4));
+    let ((service, percent), in_turns) =
+        forced.map_or(((service, percent), in_turns), |forced| (forced, false));
     world.trace(format_args!("fault: {service:?} fails {percent}%, in turns: {in_turns}"));
     let end = world.scheduler.now() + FAULT_TIME;
     let flake = async {
@@ -62,9 +69,9 @@ fn a_service_that_is_flaky_for_all_evicts_nobody() {
     assert_eq!(crate::survey_of(flaky, 0..24, usize::MAX).failures, Default::default());
 }
 
-/// A known issue: see `journal/bugs/K48.md`.
 #[test]
-#[should_panic(expected = "caused an eviction")]
 fn a_log_that_nearly_always_fails_evicts_nobody() {
     assert_eq!(flaky(4_208_348, false).failure, None);
+    let forced = |seed, trace| run(seed, trace, Some((Node::Log, 92 + seed as usize % 4)));
+    assert_eq!(crate::survey_of(forced, 0..24, usize::MAX).failures, Default::default());
 }

@@ -8,7 +8,8 @@
 //!
 //! If fewer than half of the workers are witnesses, the span must be longer in proportion, since among
 //! many workers a few are always lucky. In the end one witness is enough, because the cluster must
-//! go on while one worker can.
+//! go on while one worker can. But one that itself fails most of the time could hardly go on, and is the
+//! likeliest to be only lucky. So only a quarter of its span counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -46,6 +47,9 @@ pub(super) struct Witnesses(BTreeMap<u64, [History; SHAREABLE.len()]>);
 struct History {
     known_since: Duration,
     failing_since: Option<Duration>,
+    /// The share of the recent time in which it has failed, as of `recorded`. Only the start of an outage counts.
+    flakiness: f32,
+    recorded: Duration,
     /// The end of the last failure but one.
     relapsed_after: Option<Duration>,
     /// The failures that have ended, oldest first. One that is followed by a longer one decides
@@ -162,6 +166,11 @@ fn has_slipped(Heartbeat { self_check: check, .. }: &Heartbeat, fault: Fault) ->
 
 impl History {
     fn record(&mut self, now: Duration, passes: bool) {
+        let elapsed = now - std::mem::replace(&mut self.recorded, now);
+        let has_failed =
+            self.failing_since.is_some_and(|it| now - it < TUNING.detection.blocking / 2);
+        let weight = elapsed.div_duration_f32(elapsed + TUNING.detection.calm);
+        self.flakiness += weight * (f32::from(has_failed) - self.flakiness);
         if !passes {
             self.failing_since.get_or_insert(now);
         } else if let Some(since) = self.failing_since.take() {
@@ -186,6 +195,6 @@ impl History {
             let within = failure.end.saturating_sub(failure.start.max(start));
             if within > (now - start).mul_f32(slack) { failure.end } else { start }
         });
-        now - start
+        if self.flakiness > 0.5 { (now - start) / 4 } else { now - start }
     }
 }
