@@ -165,10 +165,14 @@ mod tests {
 
     /// Checks that cuts resume within two seconds of the loss of these workers.
     async fn lose(world: &World, lost: &[usize]) {
+        lose_for(2, world, lost).await;
+    }
+
+    async fn lose_for(seconds: u64, world: &World, lost: &[usize]) {
         let mut survivors = members(world);
         survivors.retain(|it| !lost.contains(it));
         lost.iter().for_each(|worker| world.kill_worker(*worker, false));
-        let limit = world.scheduler.now() + Duration::from_secs(2);
+        let limit = world.scheduler.now() + Duration::from_secs(seconds);
         let has_resumed = || {
             let control = &world.log.borrow().control;
             control.last_cut().unwrap().view == control.view_number()
@@ -203,6 +207,35 @@ mod tests {
             lose_a_zone_after_the_view_of(world, WORKERS - 1).await;
             slow.slowdown.set(1);
         });
+    }
+
+    #[test]
+    fn a_zone_fails_over_without_the_store_just_after_an_eviction() {
+        for is_paused in [false, true] {
+            with_standbys_for(20, async move |world| {
+                add_trouble(world, NetworkFault::StuckStore);
+                let evicted = world.live_worker(2).unwrap();
+                if is_paused {
+                    evicted.scope.pause()
+                } else {
+                    evicted.slowdown.set(10)
+                }
+                await_members(world, WORKERS - 1).await;
+                world.sleep_random(0..500).await;
+                if is_paused {
+                    evicted.scope.resume();
+                }
+                let zone = world.below(2);
+                lose_for(5, world, &[zone, zone + 3]).await;
+                for _ in 0..8 {
+                    let epoch = || world.log.borrow().control.last_cut().unwrap().epoch;
+                    let before = epoch();
+                    world.sleep_random(1000..1001).await;
+                    assert!(epoch() > before, "commits have stopped again");
+                }
+                evicted.slowdown.set(1);
+            });
+        }
     }
 
     #[test]

@@ -54,18 +54,18 @@ pub(super) struct Balance {
     /// The same two for standbys.
     standbys: Vec<u64>,
     former_standbys: Claims,
-    /// The partitions that each relieved worker had, in either role, with its incarnation.
+    /// The partitions that each relieved or evicted worker had, in either role, with its incarnation.
     reserves: BTreeSet<(PartitionId, u64)>,
 }
 
 impl Balance {
-    pub(super) fn view_changed(&mut self, view: &View, is_resting: impl Fn(u64) -> bool) {
+    pub(super) fn view_changed(&mut self, view: &View, is_in_reserve: impl Fn(u64) -> bool) {
         self.imbalance = None;
         let before =
             [&self.owners, &self.standbys].map(|holders| (0..).zip(holders.iter().copied()));
         let held =
             std::mem::take(&mut self.reserves).into_iter().chain(before.into_iter().flatten());
-        self.reserves = held.filter(|(_, worker)| is_resting(*worker)).collect();
+        self.reserves = held.filter(|(_, worker)| is_in_reserve(*worker)).collect();
         let has_left = |worker: &u64| view.members.iter().all(|it| it.incarnation != *worker);
         let note = |holders: &mut Vec<u64>, former: &mut Claims, now: &[WorkerIndex]| {
             let now = now.iter().map_while(|it| view.members.get(usize::from(*it)));
@@ -78,7 +78,7 @@ impl Balance {
     }
 
     /// The one `among` these workers that could take this partition over without the store: its standby, or else
-    /// a relieved worker that still has it. Of those, the farthest from the owner is the least likely to be lost too.
+    /// a former member that still has it. Of those, the farthest from the owner is the least likely to be lost too.
     pub(super) fn heir<'a>(
         &self,
         id: PartitionId,
@@ -102,7 +102,10 @@ impl Balance {
         health: &ClusterHealth<'_>,
     ) -> View {
         let claim = |id| {
-            view.owner_of(id).filter(|owner| !members.contains(owner))?;
+            if members.contains(view.owner_of(id)?) {
+                let holder = self.heir(id, &members, health).filter(|_| health.is_being_loaded(id));
+                return Some((id, holder.filter(|it| !view.members.contains(it))?.incarnation));
+            }
             let loading =
                 view.standby_of(id).filter(|it| members.contains(it) && health.keeps_standbys(it));
             Some((id, self.heir(id, &members, health).or(loading)?.incarnation))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::detector::{Evidence, Symptom};
 use super::heartbeats::ClusterHealth;
-use super::probation::Probation;
+use super::probation::{Probation, reaches_all};
 use super::room::Room;
 use super::{Coordinator, Fault, Imbalance, Reason};
 use crate::tuning::TUNING;
@@ -108,8 +108,10 @@ impl Coordinator {
         self.irreplaceable = named(&kept);
         self.eviction(&health, &faults)
             .or_else(|| self.renewal(&health))
+            .or_else(|| self.recall(now, &health))
             .or_else(|| self.add_memory(&health, &ready))
             .or_else(|| self.upgrade(now, &health, &others))
+            .or_else(|| self.overdue_relief(now, &health))
             .or_else(|| self.resize(&health, ready))
             .or_else(|| self.relieve(now, &health))
             .or_else(|| self.rebalance(&health))
@@ -222,6 +224,16 @@ impl Coordinator {
         if !has_store && !is_swap {
             return None;
         }
+        // A worker that was taken back for its partitions stays, however slow, until others have them too.
+        let is_needed = |(member, symptom): &(&Member, Symptom)| {
+            symptom.fault == Fault::Slow && self.probation.was_recalled(member)
+        };
+        if !is_swap
+            && faults.iter().all(is_needed)
+            && members.iter().all(|member| health.keeps_standbys(member))
+        {
+            return None;
+        }
         let alive = evicted.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
         debug_assert!(faults.iter().all(|(faulty, _)| !members.contains(faulty)));
         debug_assert!(alive == 0 || Room::of(&members, health) > Room::None);
@@ -235,6 +247,44 @@ impl Coordinator {
             members,
             reason: Reason::Eviction(evicted),
             delay,
+        })
+    }
+
+    /// Takes evicted workers back early, if a recovery's loads stand still and they hold all that it lacks.
+    fn recall(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Change> {
+        let view = health.view.filter(|_| health.any_is(Activity::Loading))?;
+        let reserve = self.heartbeats.present().filter(|it| {
+            self.probation.is_in_reserve(it.member.incarnation)
+                && it.member.version == health.version
+                && it.condition.view == health.number
+                && !it.condition.leaving
+                && health.members.iter().all(|member| member.name != it.member.name)
+                && reaches_all(it, health)
+        });
+        let reserve = Vec::from_iter(reserve.map(|it| it.member.clone()));
+        let mut members = health.members.to_vec();
+        for id in (0..view.placement.owners.len() as u32).filter(|id| health.is_being_loaded(*id)) {
+            let owner = health.lately(view.owner_of(id)?)?;
+            let is_stuck = now - owner.advanced >= TUNING.detection.standstill;
+            let holder = self.balance.heir(id, &reserve, health).filter(|_| is_stuck)?;
+            if !members.contains(holder) {
+                members.push(holder.clone());
+            }
+        }
+        (members.len() > health.members.len()).then_some(Change {
+            members,
+            reason: Reason::Recall,
+            delay: TUNING.detection.standstill,
+        })
+    }
+
+    /// A relief that needs no load does not wait for long behind a resize that does.
+    fn overdue_relief(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Change> {
+        let view = health.view.filter(|_| self.relief.is_overdue(now))?;
+        self.relieve(now, health).filter(|Change { members, .. }| {
+            let slow = (0..).zip(health.members).filter(|(_, member)| !members.contains(member));
+            let mut moved = slow.flat_map(|(owner, _)| view.placement.owned_by(owner));
+            moved.all(|id| self.balance.heir(id, members, health).is_some())
         })
     }
 

@@ -273,6 +273,14 @@ impl<'a> ClusterHealth<'a> {
         self.last_heartbeat(worker).is_some_and(|it| it.condition.holds.contains(id))
     }
 
+    /// Whether this view's recovery waits for the store to give the partition to its owner.
+    pub(super) fn is_being_loaded(&self, id: PartitionId) -> bool {
+        let owner = self.view.and_then(|view| self.heard_from(view.owner_of(id)?));
+        owner.map(|it| it.condition).is_some_and(|it| {
+            it.view == self.number && it.activity == Activity::Loading && !it.holds.contains(id)
+        })
+    }
+
     pub(super) fn keeps_standbys(&self, member: &Member) -> bool {
         self.last_heartbeat(member).is_some_and(|it| it.condition.keeps_standbys)
     }

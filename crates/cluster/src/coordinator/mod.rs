@@ -178,7 +178,7 @@ impl Coordinator {
                 self.probation.view_changed(now, view, is_live, |worker| {
                     Departure::of(self.relief.is_slow(worker), self.detector.suspected(worker))
                 });
-                self.balance.view_changed(view, |worker| self.probation.is_resting(worker));
+                self.balance.view_changed(view, |worker| self.probation.is_in_reserve(worker));
                 self.relief.view_changed(|worker| self.probation.is_resting(worker));
                 self.detector.view_changed(now, view);
             }
@@ -267,7 +267,7 @@ impl Coordinator {
                 View { number: view.number + 1, ..back }
             }
             (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
-            (Reason::Eviction(_) | Reason::Relief(_), Some(view)) => {
+            (Reason::Eviction(_) | Reason::Relief(_) | Reason::Recall, Some(view)) => {
                 self.balance.swap(view, change.members.clone(), &self.heartbeats.health(Some(view)))
             }
             (_, Some(view)) => {

@@ -49,6 +49,10 @@ struct Record {
     term: Duration,
     was_relieved: bool,
     was_evicted: bool,
+    /// It last joined before it had passed.
+    was_recalled: bool,
+    /// It may do so next. That is not tried twice in a row, nor after a stall.
+    may_be_recalled: bool,
     member_since: Option<Duration>,
     healthy_since: Option<Duration>,
     has_passed: bool,
@@ -89,6 +93,9 @@ impl Probation {
                 // A failover may take it back early, and only the time that it has served is doubled.
                 record.term = record.term.min(now - record.healthy_since.unwrap_or(now));
             }
+            if record.member_since.is_none() {
+                record.was_recalled = record.was_evicted && !record.has_passed;
+            }
             record.member_since.get_or_insert(now);
         }
         for (worker, record) in &mut self.records {
@@ -118,6 +125,7 @@ impl Probation {
                     term,
                     was_relieved,
                     was_evicted: true,
+                    may_be_recalled: !record.was_recalled && departure != Departure::Stalled,
                     last_seen: now,
                     ..Record::default()
                 };
@@ -136,6 +144,16 @@ impl Probation {
 
     pub(super) fn was_evicted(&self, member: &Member) -> bool {
         self.records.get(&member.incarnation).is_some_and(|record| record.was_evicted)
+    }
+
+    pub(super) fn was_recalled(&self, member: &Member) -> bool {
+        self.records.get(&member.incarnation).is_some_and(|record| record.was_recalled)
+    }
+
+    /// Whether the worker with this incarnation has left, and may be taken back for the partitions that it holds.
+    pub(super) fn is_in_reserve(&self, worker: u64) -> bool {
+        let record = self.records.get(&worker).filter(|it| it.member_since.is_none());
+        record.is_some_and(|it| it.was_relieved || it.may_be_recalled)
     }
 
     /// Whether the worker with this incarnation has been relieved, and has not returned.
@@ -218,7 +236,7 @@ impl Probation {
     }
 }
 
-fn reaches_all(spare: &Heartbeat, health: &ClusterHealth<'_>) -> bool {
+pub(super) fn reaches_all(spare: &Heartbeat, health: &ClusterHealth<'_>) -> bool {
     sample(health.members, &spare.member).all(|member| spare.report_on(member).is_some())
         && health.members.iter().filter_map(|member| spare.report_on(member)).all(|report| {
             report.round_trip.is_some()

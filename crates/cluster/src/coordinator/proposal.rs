@@ -14,6 +14,8 @@ pub enum Reason {
     /// The current view again, which changes nothing. It shows whether the log takes appends.
     LogTest,
     Renewal,
+    /// Evicted workers return early, since they hold what the store does not deliver.
+    Recall,
     OutOfMemory,
     Upgrade,
     FailedUpgrade,
@@ -33,6 +35,7 @@ impl fmt::Display for Reason {
             }
             Self::LogTest => f.write_str("a member waits for the log"),
             Self::Renewal => f.write_str("a member cannot continue in this view"),
+            Self::Recall => f.write_str("taking back workers whose partitions cannot be loaded"),
             Self::OutOfMemory => f.write_str("a member has too little memory for its partitions"),
             Self::Upgrade => f.write_str("another version of the application is taking over"),
             Self::FailedUpgrade => {

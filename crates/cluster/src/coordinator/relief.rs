@@ -26,6 +26,8 @@ pub(super) struct Relief {
     /// By incarnation, when each member or its machine was last found that slow. That is remembered for a
     /// while, since the move itself slows the others.
     slow: BTreeMap<(Severity, u64), Duration>,
+    /// Since when there have been such members.
+    wanted_since: Option<Duration>,
     /// The incarnations that have been relieved, and have not returned.
     out: BTreeMap<u64, Severity>,
     /// Set when a move did not fit after all. Each such attempt gets calls refused for a moment.
@@ -53,6 +55,11 @@ impl Relief {
         if !self.slow.is_empty() && health.heard.iter().any(|it| it.condition.lacks_memory) {
             self.paused_until = now + TUNING.detection.memory;
         }
+        self.wanted_since = self.wanted_since.or(Some(now)).filter(|_| !self.slow.is_empty());
+    }
+
+    pub(super) fn is_overdue(&self, now: Duration) -> bool {
+        self.wanted_since.is_some_and(|since| now - since >= TUNING.detection.calm)
     }
 
     pub(super) fn view_changed(&mut self, is_resting: impl Fn(u64) -> bool) {

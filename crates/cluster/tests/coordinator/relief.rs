@@ -267,3 +267,16 @@ fn milder_cases_return_before_severe_ones_leave_the_members_in_one_zone() {
     assert!(members.iter().all(|it| it % 3 != 2), "{members:?}");
     assert_eq!(rig.run(40_000), 0);
 }
+
+#[test]
+fn a_relief_does_not_wait_for_a_newcomer_that_loads_slowly() {
+    let mut rig = Rig::running_on_machines(6, 1).quiet();
+    rig.workers.iter_mut().for_each(|worker| worker.keeps_standbys = true);
+    rig.start(6);
+    rig.workers[6].preloads = false;
+    assert_eq!(rig.run(3000), 0);
+    give(&mut rig, 0..1, 0.6);
+    assert_eq!((rig.run(20_000), rig.members()), (1, Vec::from_iter(1..6)));
+    rig.workers[6].preloads = true;
+    assert_eq!((rig.run(5000), rig.members()), (1, Vec::from_iter(1..7)));
+}

@@ -189,3 +189,21 @@ fn a_cluster_sells_without_the_store_if_a_zone_goes_in_two_views_after_a_relief(
         eventually("the first view", || (!members(cluster).contains(&first)).then_some(()));
     });
 }
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_cluster_sells_without_a_zone_and_the_store_just_after_an_eviction() {
+    lose_each_zone(|cluster, zone| {
+        let worker = format!("worker-{}", zone + 1);
+        let signal = |node: &str, name: &str| {
+            processes::signal(cluster.pid(node).unwrap(), name.parse().unwrap())
+        };
+        for node in &cluster.manifest().processes {
+            if node.name == worker || node.name.starts_with("store-gateway") {
+                signal(&node.name, "SIGSTOP");
+            }
+        }
+        eventually("the eviction", || (!members(cluster).contains(&worker)).then_some(()));
+        signal(&worker, "SIGCONT");
+    });
+}
