@@ -76,7 +76,7 @@ pub use crate::flaky::flaky;
 pub use crate::indexes::indexes;
 pub use crate::jobs::jobs;
 pub use crate::pieces::pieces;
-pub use crate::poison::poison;
+pub use crate::poison::{poison, recorded_poison};
 pub use crate::restores::restores;
 pub use crate::stalls::stalls;
 pub use crate::standbys::standbys;

@@ -55,10 +55,20 @@ impl Poison {
 
 /// Runs one seed. `trace` prints what happens.
 pub fn poison(seed: u64, trace: bool) -> Run {
+    run(seed, trace, false)
+}
+
+/// The same, but with outputs from the first epoch on, whatever the seed draws.
+pub fn recorded_poison(seed: u64, trace: bool) -> Run {
+    run(seed, trace, true)
+}
+
+fn run(seed: u64, trace: bool, always_records: bool) -> Run {
     let configure = |world: &mut World| {
+        if always_records {
+            world.config.settings.first_recorded_epoch = 0;
+        }
         world.bad_calls = worker::BadCalls::default();
-        // Its time limits span a dozen views, and no release has replayed every epoch in each view.
-        world.config.settings.first_recorded_epoch = 0;
         world.config.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];
         world.poison.kind.set([Kind::AfterRunning, Kind::BeforeReplying][seed as usize % 2]);
     };

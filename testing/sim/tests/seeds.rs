@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use epochwright_sim::{
     COUNTING_SEEDS, Counts, ESCROW_SEEDS, MAP_SEEDS, PLACED_SEEDS, ROOMY_SEEDS, TINY_SEEDS,
-    additions, census, events, poison, run, survey, survey_of, timers,
+    additions, census, events, poison, recorded_poison, run, survey, survey_of, timers,
 };
 
 #[global_allocator]
@@ -370,25 +370,25 @@ fn many_more_seeds_go_on_from_a_backup() {
 
 #[test]
 fn a_screened_batch_that_waits_for_the_store_leaves_few_epochs_to_replay() {
-    assert_eq!(poison(469_534, false).failure, None);
+    assert_eq!(recorded_poison(469_534, false).failure, None);
 }
 
 #[test]
 fn a_backlog_of_repeats_is_not_run_again_in_every_view() {
-    assert_eq!(poison(101_202, false).failure, None);
+    assert_eq!(recorded_poison(101_202, false).failure, None);
 }
 
 /// The call's own runs pass the limit on slow work, and a checkpoint follows in an epoch with none.
 #[test]
 fn a_slow_call_that_needs_several_epochs_is_not_shed_for_a_healthy_checkpoint() {
-    assert_eq!(poison(6_270_806, false).failure, None);
+    assert_eq!(recorded_poison(6_270_806, false).failure, None);
 }
 
 /// Most machines are gone, and the poison kills the rest each time that they have waited for those.
 #[test]
 fn a_minority_that_keeps_failing_waits_only_once_for_absent_clocks() {
     for seed in [1144, 101_050] {
-        assert_eq!(poison(seed, false).failure, None);
+        assert_eq!(recorded_poison(seed, false).failure, None);
     }
 }
 

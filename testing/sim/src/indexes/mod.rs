@@ -9,15 +9,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochwright_engine::Answer;
 use epochwright_engine::indexes::{CATALOG, ListedIndex, Query, TYPE};
-use epochwright_engine::testing::OwnedCall;
 use futures::FutureExt;
 use futures::future::{join, join_all, join3};
 use serde_json::{Value, json};
 
 use self::club::{Club, INDEXES, MEMBERS, key};
-use crate::checker::ClientRequest;
 use crate::world::World;
 use crate::{Run, scenario};
 
@@ -60,43 +57,10 @@ impl Office {
     }
 
     async fn enrol(&self) {
-        let mut members = Vec::from_iter(0..MEMBERS);
-        // Such an epoch takes one record of a shard. A record for each member, each sent again every
-        // second or so, would fill the log with minutes of repeats. A gateway sends them together.
-        if self.world.config.settings.epoch_bytes == 1 {
-            members = self.enrol_in_one_record().await;
-        }
         let enrol = async |member| {
             self.call(["member", &key(member), "set"], json!({"card": member})).await
         };
-        join_all(members.into_iter().map(enrol)).await;
-    }
-
-    /// Returns the members who are left, because another client used their request's ID first.
-    async fn enrol_in_one_record(&self) -> Vec<usize> {
-        let id = |member| format!("enrol-{member}");
-        let call = |member| OwnedCall {
-            entity: "member".into(),
-            key: key(member),
-            function: "set".into(),
-            arguments: json!({"card": member}).to_string(),
-        };
-        let request = |member| ClientRequest { id: id(member), call: Some(call(member)) };
-        self.world.send_until_answered((0..MEMBERS).map(request).collect()).await;
-        let (checker, mut left) = (self.world.checker.borrow(), Vec::new());
-        for member in 0..MEMBERS {
-            match checker.final_answer(&id(member), &call(member)) {
-                Some(Answer::Committed { .. }) => {}
-                Some(Answer::Aborted { code: "duplicate", .. }) => {
-                    self.world.count("indexes: duplicates refused");
-                }
-                Some(Answer::Aborted { code, .. }) => {
-                    self.world.fail(format!("an enrolment has aborted with {code}"));
-                }
-                _ => left.push(member),
-            }
-        }
-        left
+        join_all((0..MEMBERS).map(enrol)).await;
     }
 
     async fn edit(&self) {
