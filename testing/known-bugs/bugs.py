@@ -27,8 +27,6 @@ BUGS = [
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
     Bug("reboot", "rebooted-replica-waits-for-both-others.py"),
     Bug("screening", "quick-kills-start-screening.py", is_intermittent=True),
-    Bug("K18", "accepted-replay-changes-a-reply.py", is_intermittent=True),
-    Bug("K40", "hang-outside-a-function-is-noticed-late.py"),
     Bug("K41", "starved-worker-notices-a-loop-late.py"),
     Bug("K42", "slow-function-holds-up-all-calls.py"),
     Bug("K58", "two-moves-spoil-a-copy-in-kafka.py", is_intermittent=True),

@@ -78,7 +78,9 @@ impl Runner for World {
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
                         .map_or(Duration::MAX, Duration::from_millis),
-                    unsaved_output_bytes: arguments.lookup_parse("redo")?.unwrap_or(Settings::default().unsaved_output_bytes),
+                    unsaved_output_bytes: arguments
+                        .lookup_parse("redo")?
+                        .unwrap_or(Settings::default().unsaved_output_bytes),
                     ..Settings::default()
                 };
                 let application = Arc::new(Counter::new(version, stride));
@@ -185,16 +187,19 @@ scenarios! {
     the_store_returns
     workers_are_lost_as_the_store_returns
     long_epochs
+    calls_without_checkpoints
     cuts_of_an_earlier_release
     stalled_shard
     lost_output
     calls_behind_a_long_recovery
     trimming
     trimming_during_a_move
+    trimming_during_loads
     trimming_across_views
     divergence
     accepted_divergence
     versions
+    lost_version
     drain
     upgrade
     damaged_input

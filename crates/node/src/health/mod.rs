@@ -236,7 +236,10 @@ impl HealthReporter {
             loop {
                 shared.survey_is_due.notified().await;
                 let passed = survey().await;
-                tracing::info!(passed, "tried many names, to see whether all of the store is prompt");
+                tracing::info!(
+                    passed,
+                    "tried many names, to see whether all of the store is prompt"
+                );
                 shared.liveness.lock().survey_finished(passed);
             }
         });

@@ -73,8 +73,8 @@ pub(crate) struct WorkerArgs {
     /// For benchmarks: make each step take this much longer on average, as a network would
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     pub(super) step_delay: Option<Duration>,
-    /// Accept a replay that differs from the first run, up to the epoch that the error names.
-    /// Replies that were already sent for the replayed epochs may no longer be true
+    /// Recover another version's epochs, and accept a replay that differs, up to the epoch that the error
+    /// names. Replies can change only in epochs whose outputs an earlier release did not record
     #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]
     accept_replay_through: Option<u64>,
     #[command(flatten)]

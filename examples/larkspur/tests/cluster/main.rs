@@ -19,6 +19,8 @@ mod sale;
 mod scale;
 mod security;
 mod slow_disk;
+mod slow_s3;
+mod slow_store;
 mod up;
 mod workers;
 mod zones;

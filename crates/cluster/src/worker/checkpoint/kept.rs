@@ -19,7 +19,8 @@ impl KeptForLoads {
 
     /// The newest of them up to which the store may be cleaned, if no load is from before `oldest_load`.
     pub(crate) fn oldest(&mut self, oldest_load: Epoch, now: Duration) -> Checkpoint {
-        while self.0.get(1).is_some_and(|(next, _)| next.epoch <= oldest_load || self.0[0].1 <= now) {
+        while self.0.get(1).is_some_and(|(next, _)| next.epoch <= oldest_load || self.0[0].1 <= now)
+        {
             self.0.pop_front();
         }
         self.0.front().expect("one has been added").0.clone()

@@ -86,8 +86,7 @@ impl Replicas {
         self.drop_unannounced(cx);
         let base = cx.history.base();
         // A replay needs all partitions at the same epoch.
-        if !cx.history.cuts(base + 1..=Epoch::MAX).all(|cut| cx.can_redo(cut))
-        {
+        if !cx.history.cuts(base + 1..=Epoch::MAX).all(|cut| cx.can_redo(cut)) {
             self.all.values_mut().for_each(|replica| replica.roll_back(base));
             self.read_cuts_after(&cx.history, base);
         }

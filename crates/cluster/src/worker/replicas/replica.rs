@@ -151,9 +151,8 @@ impl Replica {
         let history = &cx.history;
         for cut in history.cuts(self.reach + 1..=Epoch::MAX) {
             // The members of a later view may have replayed such an epoch, and with other results.
-            let may_be_replayed = !cx.can_redo(cut)
-                && cut.view < history.view_number()
-                && cut.epoch > history.base();
+            let may_be_replayed =
+                !cx.can_redo(cut) && cut.view < history.view_number() && cut.epoch > history.base();
             let lacks_writes = self.find((cut.epoch, cut.view)).is_err()
                 && cut
                     .logged_outputs()

@@ -10,16 +10,12 @@ mod saver;
 use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, LoadTicket, Settings, Snapshot};
-use epochwright_cluster::{
-    Checkpoint, ProgressCounter, View, ViewNumber,
-};
+use epochwright_cluster::{Checkpoint, ProgressCounter, View, ViewNumber};
 use epochwright_engine::{
     Absent, Application, Changes, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
 };
-use epochwright_snapshot::{
-    Error, Insistent, LoadProgress, ObjectStore, Snapshots, TokioSpawner,
-};
+use epochwright_snapshot::{Error, Insistent, LoadProgress, ObjectStore, Snapshots, TokioSpawner};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};

@@ -50,7 +50,8 @@ impl Storage {
         move |bytes| {
             let (store, reader) = (Arc::clone(&store), Arc::clone(&reader));
             let name = if bytes as usize > SMALL { TEST_OBJECT.into() } else { small_name(own) };
-            let testing = async move { write_and_read(&*store, &*reader, &name, bytes as usize).await };
+            let testing =
+                async move { write_and_read(&*store, &*reader, &name, bytes as usize).await };
             let testing = AbortOnDropHandle::new(inbox.runtime().spawn(testing));
             testing.map(|passed| passed.unwrap_or(false)).boxed()
         }

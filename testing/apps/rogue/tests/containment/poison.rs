@@ -130,7 +130,10 @@ fn input_that_hangs_the_only_worker_is_quarantined() {
 #[test]
 fn a_worker_that_spins_outside_any_function_restarts() {
     let rig = Rig::start(1);
-    assert_eq!(rig.client.attempt(&[line("bad", "bad", "commit", json!({"vice": "spin later"}))]), None);
+    assert_eq!(
+        rig.client.attempt(&[line("bad", "bad", "commit", json!({"vice": "spin later"}))]),
+        None
+    );
     eventually("a restart", || (logs(&rig).matches("worker: listening").count() > 1).then_some(()));
     assert!(logs(&rig).contains("hangs outside any function"));
 }

@@ -3,10 +3,12 @@
 use std::fs;
 use std::process::Command;
 
+use serde_json::Value;
+
 use crate::rig::{Rig, Started, eventually, get};
 
-/// Leaves a dead cluster that has answered `function`, and has to replay it.
-fn die_after(function: &str) -> Rig {
+/// Leaves a dead cluster that has answered `function`, and has to recover it. Also returns that reply.
+fn die_after(function: &str) -> (Rig, Value) {
     let rig = Rig::start(1);
     assert_eq!(rig.client.call("saved", "saved", "add")["result"], 1);
     rig.await_checkpoint();
@@ -16,11 +18,12 @@ fn die_after(function: &str) -> Rig {
         fs::remove_dir_all(rig.path("store")).ok();
         fs::write(rig.path("store"), "").ok()
     });
-    assert_eq!(rig.client.call("replayed", "", function)["outcome"], "committed");
+    let reply = rig.client.call("replayed", "", function);
+    assert_eq!(reply["outcome"], "committed");
     rig.cluster.kill("worker-0").unwrap();
     fs::remove_file(rig.path("store")).unwrap();
     fs::rename(rig.path("away"), rig.path("store")).unwrap();
-    rig
+    (rig, reply)
 }
 
 /// Follows the advice in the worker's final error, and then restarts without that option.
@@ -49,14 +52,14 @@ fn take_the_way_out<T>(
 
 #[test]
 fn a_function_that_is_not_deterministic_does_not_stop_a_recovery() {
-    let rig = die_after("gamble");
+    let (rig, _) = die_after("gamble");
     let _worker = Started::by(&mut rig.command("worker-0"));
     assert_eq!(rig.client.call("next", "saved", "add")["result"], 2);
 }
 
 #[test]
-fn a_replay_by_another_version_stops_until_the_operator_accepts_it() {
-    let rig = die_after("add");
+fn another_version_stops_until_the_operator_accepts_it_and_then_changes_no_reply() {
+    let (rig, reply) = die_after("gamble");
     let next_version = || {
         let mut worker = rig.command("worker-0");
         worker.env("ROGUE_NEXT_VERSION", "1");
@@ -70,6 +73,7 @@ fn a_replay_by_another_version_stops_until_the_operator_accepts_it() {
         Started::by(command.arg("upgrade").args(addresses.concat()).env("ROGUE_NEXT_VERSION", "1"))
     };
     take_the_way_out(&rig, next_version, upgrade, "another version of the application");
+    assert_eq!(rig.client.call("replayed", "", "gamble"), reply);
 }
 
 #[test]

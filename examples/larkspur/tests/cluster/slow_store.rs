@@ -1,0 +1,146 @@
+//! Checkpoints that are late because a part of the store is slow, or because one worker's uploads hang.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use epochwright_infra::Cluster;
+use epochwright_local::Role;
+use epochwright_snapshot::Part;
+use tempfile::TempDir;
+
+use crate::client::{Client, eventually, evicted_alive};
+use crate::slow_s3::SlowS3;
+
+const WORKERS: usize = 4;
+const PROMISED: Duration = Duration::from_secs(30);
+
+/// A cluster whose workers each reach the store through an endpoint of their own.
+struct Site {
+    workers: Vec<Child>,
+    client: Client,
+    deposits: u64,
+    cluster: Cluster,
+    s3: SlowS3,
+    _dir: TempDir,
+}
+
+impl Site {
+    fn start() -> Self {
+        let (dir, cluster) = crate::start(&["--no-restart", "--workers", &WORKERS.to_string()]);
+        let (s3, first) = (SlowS3::start(WORKERS), || cluster.manifest().with_role(Role::Worker));
+        first().for_each(|worker| cluster.freeze(&worker.name).unwrap());
+        first().for_each(|worker| cluster.kill(&worker.name).unwrap());
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let address = first().next().unwrap().option("--store").unwrap().parse().unwrap();
+            let folder = epochwright_snapshot::open(&address).unwrap();
+            for listed in folder.list().await.unwrap() {
+                let object = folder.get(&listed.name, Part::Last(listed.bytes)).await.unwrap();
+                s3.put(listed.name, object);
+            }
+        });
+        let client = Client::of(&cluster, 0);
+        let mut site = Self { workers: Vec::new(), client, deposits: 0, cluster, s3, _dir: dir };
+        site.start_workers();
+        site.deposit();
+        site.client.shares_of(WORKERS, &site.cluster);
+        site.deposit_until_saved();
+        site
+    }
+
+    /// Their steps are slow, so that the epochs take most of the time.
+    fn start_workers(&mut self) {
+        for (number, worker) in self.cluster.manifest().with_role(Role::Worker).enumerate() {
+            let mut words = worker.command.clone();
+            let store = words.iter().position(|word| word == "--store").unwrap() + 1;
+            words[store] = self.s3.address(number);
+            let mut command = Command::new(&words[0]);
+            command.args(&words[1..]).args(["--step-delay", "20ms"]);
+            command.envs(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "test")));
+            self.workers.push(command.spawn().unwrap());
+        }
+    }
+
+    fn kill_workers(&mut self) {
+        self.workers.iter_mut().for_each(|worker| _ = worker.kill());
+        self.workers.drain(..).for_each(|mut worker| _ = worker.wait());
+    }
+
+    /// Returns its epoch.
+    fn deposit(&mut self) -> i64 {
+        self.deposits += 1;
+        let (sent, id) = (Instant::now(), self.deposits.to_string());
+        let reply = self.client.call(&id, "wallet/ada/deposit", r#"{"amount": 1}"#);
+        assert!(
+            reply.status == 200 && sent.elapsed() < PROMISED,
+            "{reply:?} in {:?}",
+            sent.elapsed()
+        );
+        reply.position()[0]
+    }
+
+    fn checkpoint(&self) -> i64 {
+        eventually("a status", || self.client.get("/v1/status").body["checkpoint_epoch"].as_i64())
+    }
+
+    fn deposit_until_saved(&mut self) {
+        let (began, epoch) = (Instant::now(), self.deposit());
+        while self.checkpoint() < epoch {
+            assert!(began.elapsed() < 2 * PROMISED, "no checkpoint comes");
+            self.deposit();
+        }
+    }
+
+    fn evictions_for_the_store(&self) -> usize {
+        let coordinators = self.cluster.manifest().with_role(Role::Coordinator);
+        let logs = coordinators.map(|it| std::fs::read_to_string(&it.log_file).unwrap());
+        logs.map(|log| log.matches("(BlockingOnStore").count()).sum()
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.kill_workers();
+    }
+}
+
+/// A tenth of the names and all listings are slow, and by bad luck so are the parts of one worker.
+fn partly_slow(endpoint: usize, name: &str) -> Duration {
+    let mut hash = DefaultHasher::new();
+    name.hash(&mut hash);
+    let is_slow = name.is_empty()
+        || (hash.finish().is_multiple_of(10) && !["probe", "write-test"].contains(&name))
+        || (endpoint == 1 && name.ends_with(".checkpoint"));
+    Duration::from_secs(if is_slow { 50 } else { 0 })
+}
+
+#[test]
+#[ignore = "slow: the fault lasts for a minute"]
+fn a_partly_slow_store_stops_no_commit_and_evicts_nobody() {
+    let mut site = Site::start();
+    site.s3.delay(Some(partly_slow));
+    let began = Instant::now();
+    while began.elapsed() < 2 * PROMISED {
+        let sent = Instant::now();
+        site.deposit();
+        assert!(sent.elapsed() < PROMISED / 2, "calls wait for a checkpoint");
+    }
+    assert_eq!(site.evictions_for_the_store(), 0);
+
+    site.kill_workers();
+    site.s3.delay(None);
+    site.start_workers();
+    site.deposit();
+    assert_eq!(site.client.commit("sum", "wallet/ada/get", "")["balance"], site.deposits);
+}
+
+#[test]
+#[ignore = "slow: waits for an eviction"]
+fn a_worker_whose_parts_alone_hang_is_evicted_although_it_passes_every_test() {
+    let mut site = Site::start();
+    site.s3.delay(Some(|endpoint, name| {
+        Duration::from_secs(if endpoint == 1 && name.ends_with(".checkpoint") { 600 } else { 0 })
+    }));
+    site.deposit_until_saved();
+    assert!(evicted_alive(&site.cluster).contains(&"worker-1".into()));
+}
