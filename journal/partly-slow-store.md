@@ -28,6 +28,20 @@ At 2,000 calls a second, commits stopped for over 32 s, and two evictions blamed
 - A fault can follow names, as a wrong policy does. So a minority that has held up a checkpoint for 150 s goes all the same, once. That now includes workers of several machines ([K34](bugs/K34.md)).
 - Input does not wait for a compaction whose step has taken 3 s.
 
+## The survey
+
+Those rules kept a worker whose uploads hang, and whose tests pass, for 150 s instead of 14 s. Nothing told it from the owner of one slow object.
+
+| option | |
+|---|---|
+| A peer reads the very name that hangs. | Not built. A slow replica delays only writes, and a peer cannot write that name without the part's bytes. |
+| Evict as soon as input has stopped. | Not built. A partly slow store stops a heavy load too, so healthy workers would go just when a new view costs most. |
+| **A peer tries many other names.** | Chosen. A slow machine of the store holds a share of all names, and never just one. |
+
+A member that makes the large test, and is not late itself, also writes and reads the 256 small test objects, 16 at a time. It stops at the first that takes 2 s.
+If all are prompt, a lone late worker goes after 14 s, as it used to. A minority on several machines goes after 20 s, plus 3 s for each 10 MiB of a part, provided that no member has failed a large test.
+We first left that proviso out, and three tests of a busy store failed: small objects are prompt there too.
+
 ## Measured
 
 Each row is one run on a shared machine with that S3 and the embedded log. The builds with the fix were debug builds.
@@ -44,7 +58,8 @@ At the end of the last run we killed all workers. Commits resumed 5.6 s after th
 ## What it costs, and what is left
 
 - A longer outage of the store puts more into the log and into the next recovery, and makes the next checkpoint larger. A part is still bounded only by its worker's limit on unsaved writes ([K43](bugs/K43.md)).
-- A worker whose uploads hang in a way that no test shows goes after 150 s instead of 14 s. Backups and drains wait meanwhile, and so do calls if memory fills.
+- A survey misses a slow part that has 2% of the names once in 180 times, and one that has 0.3% about half of the time. That costs one eviction.
+- While a part of the store is slow, a worker whose uploads hang in a way that no test shows goes after 150 s. Backups and drains wait meanwhile, and so do calls if memory fills.
 - A recovery that needs a slow object waits for it, and may cost one eviction.
 - A trim still waits for a listing of the whole store. If each of 67 pages takes 25 s, the log grows for half an hour.
 - The rate of a redo is from one run on one machine. We did not repeat the sale on separate machines, or on Ceph.

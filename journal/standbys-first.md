@@ -102,10 +102,10 @@ Relieved workers that missed probes were also left out of the third that may res
 | A zone goes in two views while nobody reaches the store. | Reproduced and fixed. A worker reported only whether *all* its standbys were ready, which the first view ends, so the second eviction never came. It now reports which partitions it holds. |
 | A standby is behind. | It takes the rest from the log, if it can reach the newest checkpoint by itself. Otherwise it is loaded, since the log may be trimmed up to there. |
 | The store stays away. | Input stops once the unsaved epochs have run for 24 s, or hold too much memory. That is meant. |
-| A worker is evicted, rightly or not, and then another zone's worker fails. | An eviction cannot wait for loads. So a stalled store that gets healthy workers evicted can still stop commits. |
+| A worker is evicted, rightly or not, and then another zone's worker fails. | An eviction cannot wait for loads. So the evicted worker is taken back if the loads stand still ([H79](bugs/H79.md)). |
 
 ## Left out
 
 - An upgrade still loads its standbys after its view, since its pause would include their checks.
 - A growth that is overdue is still forced after two minutes, and a standby whose feed does not work counts as ready after 8 s.
-- A return waits for standbys that are still loading, and no relief begins meanwhile. Behind links of 60 Mbit/s, the zone's workers were not back after 30 s in two of three runs.
+- A return waits for standbys that are still loading, and a relief waits up to 12 s behind it ([K57](bugs/K57.md)). Behind links of 60 Mbit/s, the zone's workers were not back after 30 s in two of three runs.

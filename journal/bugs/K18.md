@@ -6,11 +6,15 @@
 
 **Cause.** The option runs the calls since the last checkpoint again, and takes the new outcome. Without it the workers stop, and no reply changes.
 
-**Still open,** in two cases. No code was tried for either.
+**Fix.** The log has those epochs' [outputs](../recorded-outputs.md), but only their own version could apply them, since they would have bypassed the check of the schema. With the option, any version now applies them, and runs no call again.
+Before it promotes a partition, it checks what they wrote as an upgrade would. If it cannot read that, it stops, and nothing has changed.
 
-- **The build is lost. A fix looks possible.** The log has those epochs' [outputs](../recorded-outputs.md), but `Cut::can_be_redone_by` lets only their own version apply them, since they would bypass the check of the schema.
-  The fix to try: let any version apply them as bytes and store a checkpoint under the old schema, before it runs a call. Then check that state as an upgrade does.
-- **A release that recorded no outputs crashed, with code that is not deterministic. No fix is possible.** Say that a call stored and returned 32 random bytes. The log has the call and a digest of 8 bytes, and no checkpoint has the result.
-  Many results fit the same disks, so no recovery can know which one the client got. It can only stop, which is the default, or go on with another. A clean stop before the upgrade avoids this.
+**Test.** `another_version_stops_until_the_operator_accepts_it_and_then_changes_no_reply`, and the scenario `lost_version`.
 
-**Test.** `testing/known-bugs/accepted-replay-changes-a-reply.py` is expected to fail, and shows the first case. It passes if a checkpoint happens to come between the call and the crash.
+**Cost.** A version that cannot read the lost one's last writes is refused, where it used to run those calls in its own way.
+
+**Limits.** The check compares types with those of the newest checkpoint. If the lost version never stored one, the check shows only that its values can be decoded.
+
+**Still open. A release that recorded no outputs crashed, with code that is not deterministic. No fix is possible.** Say that a call stored and returned 32 random bytes. The log has the call and a digest of 8 bytes, and no checkpoint has the result.
+Many results fit the same disks, so no recovery can know which one the client got. It can only stop, which is the default, or go on with another. A clean stop before the upgrade avoids this.
+The scenario `accepted_divergence` shows it.

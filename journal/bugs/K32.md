@@ -9,9 +9,12 @@
 **Test.** `a_patient_client_takes_a_late_answer_and_still_replaces_a_lost_request`, `a_single_slow_part_evicts_nobody`, `input_does_not_wait_for_a_compaction_that_waits_for_a_slow_object`,
 and the simulator's `calls_commit_through_minutes_without_a_checkpoint_and_a_crash_at_their_end`.
 
-Seven tests of the coordinators wanted a lone late worker gone although it passed every test, which is this bug. In six, that worker now also fails the large test, as one whose large writes hang does, and their limits are unchanged.
-`an_eviction_that_did_not_help_is_not_repeated_before_a_checkpoint` is about the guess itself, and now waits 150 s for each.
+On real processes, `a_partly_slow_store_stops_no_commit_and_evicts_nobody` delays a tenth of the names, all listings and one worker's parts by 50 s.
 
-**Cost** and **still open:** see [the design](../partly-slow-store.md#what-it-costs-and-what-is-left).
+**The first fix went too far.** It kept every lone late worker for 150 s, and seven tests of the coordinators were loosened to pass. Their input was the same as that of a slow object, so no rule could pass both without more evidence.
+That evidence is now [a survey of many names](../partly-slow-store.md#the-survey). The seven tests are as they were, and `a_single_slow_part_evicts_nobody` now has a store in which other names are slow too.
+`a_worker_whose_parts_alone_hang_is_evicted_although_it_passes_every_test` shows it on real processes.
 
-A review of the changed tests found that the simulator's random runs keep the old limit on unsaved time, and so never use this default. Six tests of stalls now also need the worker to fail the large test, and one waits 154 s for an eviction instead of 16 s.
+The simulator and the workers' scenarios also ran only with the old limit on unsaved time. Half of the simulator's seeds now have the default, and so has every scenario that is not about that limit. `calls_without_checkpoints` is about the default.
+
+**Cost** and **limits:** see [the design](../partly-slow-store.md#what-it-costs-and-what-is-left).

@@ -6,10 +6,10 @@
 
 **Cause.** That looks like a store in which some objects hang, and only a lone worker went on a guess.
 
-**Fix.** Commits [go on without checkpoints](../partly-slow-store.md) until memory or the size of a redo stops them. The tests now write through the same client as checkpoints, so they miss fewer faults. Up to half of the workers go on a guess after 150 s.
+**Fix.** Commits [go on without checkpoints](../partly-slow-store.md) until memory or the size of a redo stops them. The tests now write through the same client as checkpoints, so they miss fewer faults. Up to half of the workers go on a guess after about 20 s, if [a survey](../partly-slow-store.md#the-survey) finds all of the store prompt. That holds for their loads too. If some names are slow, it takes 150 s.
 
-**Test.** `two_workers_whose_parts_hang_for_good_go_although_they_pass_every_test`.
+**Test.** `two_workers_whose_parts_hang_for_good_go_although_they_pass_every_test`, and the same for loads.
 
 **Cost.** Objects that hang for 150 s can cost one eviction of several healthy workers.
 
-**Still open.** A load that fills the limit on unsaved writes within two minutes waits for the rest of the 150 s. There is no second guess before a checkpoint, and none for loads that hang on two machines.
+**Limits.** There is no second guess before a checkpoint, as the guarantees say. Otherwise an object that hangs would take its heirs in turn.

@@ -7,7 +7,12 @@ In the one whose logs we read, two workers were evicted as `BlockingOnEngine` af
 
 **Cause.** The watchdog times only calls. An eviction does not end the hung process, so no supervisor restarts it, and the input goes on to the next worker.
 
-**Still open.** No fix was tried. The one to try: a worker whose engine makes no progress outside a call ends itself, so that it is restarted and the input is struck.
-Commits also resume late if four failures take over 30 s, as when memory fills slowly. That has no test.
+**Fix.** A worker whose engine has used five times `--call-time` without finishing a call or a turn of its loop appends a `Hang` record, and restarts itself. It needs no supervisor.
+Four such hangs would take 40 s. So the first record starts screening at once, and until the next calm a running worker waits only for one `--call-time`.
 
-**Test.** `testing/known-bugs/hang-outside-a-function-is-noticed-late.py` is expected to fail. It watches only the first 12 s.
+**Test.** `input_that_hangs_one_worker_after_another_is_quarantined`, `input_that_hangs_the_only_worker_is_quarantined` and `a_worker_that_spins_outside_any_function_restarts`.
+Another client waited for at most 16.4 s with three workers, and 10.1 s with one.
+
+**Cost.** The control log has one more kind of record. Honest work of over 10 s of CPU time between two calls now restarts its worker. We know of none. In case there is some, a recovery and every sixteenth hang in a row get 20 s, and `--call-time` raises all three limits.
+
+**Limits.** As for a call, a loop is charged only the CPU time that it gets ([K41](K41.md)).

@@ -6,7 +6,7 @@
 
 **Cause.** A checkpoint holds all that ran while the one before it was stored. Copies of late uploads, tests and evictions then added load, and each new view began the checkpoint again.
 
-**Fix.** Copies and tests [have a budget](../busy-store.md). A lone late worker is [no longer evicted](../partly-slow-store.md) just because a peer has passed a test.
+**Fix.** Copies and tests [have a budget](../busy-store.md). A lone late worker is evicted only if a peer has passed a test of its size and [a survey](../partly-slow-store.md#the-survey).
 
 **Test.** `a_single_slow_part_evicts_nobody`.
 

@@ -6,7 +6,12 @@
 
 **Cause.** By chance that worker failed its probes of the log for 24 s on end, while another did well enough to be its [witness](../one-detector.md#witnesses).
 
-**Still open.** A coordinator sees the same if most workers have really lost the log, and commits must then resume within 30 s. So the wait cannot be longer. The eviction costs one change of view, and the worker returns.
-Evictions for [slow objects](K32.md) had another cause, which is fixed.
+**Fix.** We first held that a coordinator sees the same if most workers have really lost the log. It does not: the one witness is then sound, and here it failed most of its own probes.
+A witness that has lately failed for over half of the time now counts for a quarter of its span. Only the first 3 s of a failure count towards that, so an outage for all does not weaken the witnesses after it.
+Evictions for [slow objects](K32.md) had another cause.
 
-**Test.** `a_log_that_nearly_always_fails_evicts_nobody` is expected to fail.
+**Test.** `a_log_that_nearly_always_fails_evicts_nobody` has that seed, and 24 more with links that are down 92 to 95% of the time.
+
+**Cost.** While a service fails for everyone most of the time, a worker that has really lost it goes up to four times later.
+
+**Limits.** Among a few workers, a flaky store [can still look like one worker's fault](../same-object.md#what-it-costs-and-what-is-left) in its first seconds, as the guarantees say.

@@ -1,4 +1,4 @@
-# K55: a purge waits while standbys keep being loaded (open)
+# K55: a purge waits while standbys keep being loaded
 
 **Found.** By the simulator, as [the check of the promises](../promise-check.md) describes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Workers report only that they are loading, and not from which checkpoint. So worker 0 keeps the first load's checkpoint until no worker loads.
 
-**Still open.** No fix was tried. Workers could report their load's checkpoint, and worker 0 could then keep only the oldest of those.
+**Fix.** Each worker reports the checkpoint that it loads from, and the store is cleaned up to the oldest of those.
 
-**Test.** None. The two seeds that showed it, 17180135972 and 17180149479 with `--deletions`, now pass, although this code has not changed.
+**Test.** The scenario `trimming_during_loads`. The two seeds that showed it, 17180135972 and 17180149479 with `--deletions`, had already begun to pass by chance.
+
+**Cost.** An epoch's status has a few more bytes while standbys are loading.
+
+**Limits.** A planned move still holds the clean-up at one checkpoint, since spares take no part in epochs.

@@ -229,6 +229,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H76](H76.md) | A passing error at its start stopped a replica, or made it discard its data | fixed |
 | [H77](H77.md) | A follower never found a restarted cluster | fixed |
 | [H78](H78.md) | `up` could not open a folder that had crashed under another protocol | fixed |
+| [H79](H79.md) | An eviction, and then a lost zone, left commits waiting for the store | fixed |
 
 ## Other broken promises
 
@@ -286,7 +287,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K14](K14-python.md) | Python values that changed on their way | partly fixed |
 | [K16](K16-python.md) | What a Python version does not cover | open |
 | [K17](K17.md) | A clock that is under seven days ahead is believed | open |
-| [K18](K18.md) | `--accept-replay-through` changes final replies | open |
+| [K18](K18.md) | `--accept-replay-through` changes final replies | partly fixed |
 | [K19](K19.md) | `too_deep` depended on what had run before | fixed |
 | [K20](K20-python.md) | Declarations that Python did not enforce | partly fixed |
 | [K21](K21.md) | Files and addresses that do not name their cluster | open |
@@ -301,8 +302,8 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K31](K31.md) | Your own Kafka can stop commits for over 30 s | open |
 | [K32](K32.md) | One slow machine of the store stopped commits | fixed |
 | [K33](K33.md) | A zone that was cut off link by link took healthy workers with it | partly fixed |
-| [K34](K34.md) | Two workers whose uploads hung were never evicted | partly fixed |
-| [K40](K40.md) | Input that hangs workers outside a function stops commits | open |
+| [K34](K34.md) | Two workers whose uploads hung were never evicted | fixed |
+| [K40](K40.md) | Input that hangs workers outside a function stops commits | fixed |
 | [K41](K41.md) | A starved worker notices an endless loop late | open |
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
 | [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |
@@ -310,12 +311,12 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | open |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
 | [K47](K47.md) | A very slow conversion, or a huge note of an index | open |
-| [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | open |
+| [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | fixed |
 | [K49](K49.md) | Quick kills start screening | partly fixed |
 | [K54](K54.md) | The Python client slowed a function's calls behind 20,000 stuck ones | partly fixed |
-| [K55](K55.md) | A purge waits while standbys keep being loaded | open |
+| [K55](K55.md) | A purge waits while standbys keep being loaded | fixed |
 | [K56](K56.md) | Two stalls made a function look slow | partly fixed |
-| [K57](K57.md) | Returning workers wait for standbys that are loading | open |
+| [K57](K57.md) | Returning workers wait for standbys that are loading | fixed |
 | [K58](K58.md) | A move of the log into Kafka can be spoilt | open |
 | [K60](K60.md) | 17 balances of a sale were never explained | likely explained |
 | [K69](K69.md) | A bystander beside a flood had calls shed on a starved machine | fixed |
