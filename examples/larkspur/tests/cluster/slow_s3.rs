@@ -68,8 +68,14 @@ async fn serve(
     tokio::time::sleep(delay.map_or(Duration::ZERO, |delay| delay(endpoint, name))).await;
     let objects = &mut bucket.lock().unwrap().objects;
     let answer = match method {
-        Method::PUT => drop(objects.insert(name.into(), body)).into_response(),
-        Method::DELETE => drop(objects.remove(name)).into_response(),
+        Method::PUT => {
+            objects.insert(name.into(), body);
+            StatusCode::OK.into_response()
+        }
+        Method::DELETE => {
+            objects.remove(name);
+            StatusCode::NO_CONTENT.into_response()
+        }
         _ if name.is_empty() => list(objects).into_response(),
         _ => match objects.get(name) {
             Some(object) => read(object, headers.get("range").map(|it| it.to_str().unwrap())),

@@ -32,7 +32,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a recovery runs an epoch again although it has outputs",
-        edits: &[("cluster/src/control/output.rs", "self.application == version ||", "self.application == version && self.epoch % 4 > 0 ||")],
+        edits: &[("cluster/src/worker/context.rs", "cut.application != self.application() &&", "(cut.application != self.application() || cut.epoch % 4 == 0) &&")],
     },
     Mutant {
         bug: "a trim takes the outputs of epochs after the checkpoint",

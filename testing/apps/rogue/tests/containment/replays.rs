@@ -73,6 +73,7 @@ fn another_version_stops_until_the_operator_accepts_it_and_then_changes_no_reply
         Started::by(command.arg("upgrade").args(addresses.concat()).env("ROGUE_NEXT_VERSION", "1"))
     };
     take_the_way_out(&rig, next_version, upgrade, "another version of the application");
+    let _worker = Started::by(&mut next_version());
     assert_eq!(rig.client.call("replayed", "", "gamble"), reply);
 }
 
