@@ -7,6 +7,13 @@ Without the loop, the longest pause was 0.2 s. Without the stops it was 4.5 s in
 
 **Cause.** A call is charged its CPU time and its sleep, and not its wait for a CPU. That keeps a good call from being set aside for good because its machine was busy.
 
-**Still open.** No fix was tried. The one to try: after a limit on the wall clock, restart the worker and give the call `retry`, as after a kill. Only CPU time would still set it aside.
+**Fix.** A usual run that has wanted a CPU for five times `--call-time` ends with the report `Starved`. Like any first report, that proves nothing and only leads to an isolated retry, on another worker if there is one.
+A cool-down comes first, in which other calls commit. A replay and the isolated retry are still judged only by their CPU time and sleep.
+In the first case, the longest pause fell from 46 s to 24 s, in one run of each.
 
-**Test.** `testing/known-bugs/starved-worker-notices-a-loop-late.py` is expected to fail. It watches only the first 14 s.
+**Test.** `a_starved_worker_lets_others_commit_before_it_has_judged_a_call_that_spins` in `testing/apps/rogue`.
+
+**Cost.** A correct call that takes over 10 s on a starved worker now costs a recovery before it commits. The control log has one more kind of crash report.
+
+**Still open.** The isolated retry holds other calls until it has got 2 s of CPU time. To end that by the clock too would leave a correct call without any run that can finish, and an endless one without a verdict.
+So the two tests above can still miss their 30 s on a machine that gives a worker under a tenth of a CPU. `testing/known-bugs/starved-worker-notices-a-loop-late.py` is expected to fail.

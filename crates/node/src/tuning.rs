@@ -227,6 +227,8 @@ pub(crate) struct GuardTuning {
     pub(crate) report_timeout: Duration,
     /// How often the running call is checked. It bounds how far a call can exceed its memory limit.
     pub(crate) watchdog_tick: Duration,
+    /// A usual run ends after this many times `--call-time` on the clock, however little CPU it has got.
+    pub(crate) starved_call_times: u32,
     /// How long a crashed thread waits for the watchdog. The crash may have broken the watchdog
     /// too, and then the process ends normally.
     pub(crate) suspension: Duration,
@@ -571,6 +573,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         report_retry_pause: Duration::from_millis(50),
         report_timeout: Duration::from_secs(2),
         watchdog_tick: Duration::from_millis(25),
+        starved_call_times: 5,
         suspension: Duration::from_secs(10),
         min_hang: Duration::from_secs(2),
         handler_stack_bytes: 128 << 10,

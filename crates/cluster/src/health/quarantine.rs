@@ -49,9 +49,11 @@ pub struct Quarantine {
     /// Former suspects that were set aside, oldest first. A repeated call starts to run before its
     /// ID is checked, so without this list each repeat would kill a worker again.
     set_aside: Vec<RequestHash>,
-    /// This and `was_hang` come from the last crash report.
+    /// This and the next two come from the last crash report.
     breaker_until: Epoch,
     was_hang: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    was_starved: bool,
     #[serde(rename = "strikes")]
     pub(crate) streak: Streak,
     /// See [`CoolDown::unpredicted`]. Each function has the first call that put it here.
@@ -117,6 +119,7 @@ impl Quarantine {
         self.breaker_until =
             if *is_isolated_retry { 0 } else { epoch + TUNING.quarantine.breaker_epochs };
         self.was_hang = *crash_kind == CrashKind::Hung;
+        self.was_starved = *crash_kind == CrashKind::Starved;
         // A report that is more than a guess explains the failures so far.
         if !is_kill || *is_isolated_retry {
             self.streak.forget_failures();
@@ -307,6 +310,7 @@ impl Quarantine {
             self.set_aside.iter().map(|id| (*id, QuarantineDecision::SetAside, Epoch::MAX));
         let all = open.chain(closed).collect();
         let cool_down = match self.reported().count() {
+            count if count > 0 && self.was_starved => TUNING.quarantine.cool_down_after_hang,
             ..=1 if self.streak.sheds() => TUNING.quarantine.cool_down,
             ..=1 => Duration::ZERO,
             _ if self.was_hang => TUNING.quarantine.cool_down_after_hang,

@@ -17,6 +17,8 @@ pub enum CrashKind {
     Crashed,
     /// The process vanished while the call ran, which may have had any cause.
     Killed,
+    /// It held all others up for too long, on a worker that got too little CPU to tell whether it hangs.
+    Starved,
 }
 
 /// One worker's report of how it ended. Any process may append it, any number of times.

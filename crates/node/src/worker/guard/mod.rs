@@ -24,7 +24,7 @@ mod watchdog;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
@@ -125,6 +125,8 @@ pub(super) struct CallGuard {
     /// The last run that was told to stop.
     interrupted: AtomicU64,
     charged: charges::Charges,
+    /// The present view's replay is over.
+    has_recovered: AtomicBool,
     /// The [mark](threads::Mark) of the latest isolated retry.
     retry_mark: AtomicU64,
     crash_marker: CrashMarker,
@@ -160,6 +162,7 @@ impl CallGuard {
             guesses,
             interrupted,
             application,
+            has_recovered: false.into(),
             retry_mark: threads::RUNTIME.into(),
             crash_marker,
             crash_marker_epochs,
@@ -192,9 +195,11 @@ impl CallGuard {
         match observation {
             Observation::View(view) => {
                 self.slot.view.store(view.number, Relaxed);
+                self.has_recovered.store(false, Relaxed);
                 self.crash_marker.view.store(view.number, Relaxed);
                 self.crash_marker_epochs.store(TUNING.guard.crash_marker_epochs, Relaxed);
             }
+            Observation::Recovered(_) => self.has_recovered.store(true, Relaxed),
             Observation::Epoch { .. } => {
                 self.crash_marker_epochs
                     .store(self.crash_marker_epochs.load(Relaxed).saturating_sub(1), Relaxed);

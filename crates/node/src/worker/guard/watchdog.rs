@@ -3,7 +3,8 @@
 //!
 //! A call is charged the engine thread's CPU time, plus one tick each time that the thread is seen
 //! asleep. A thread that is stopped, starved or waiting for a page is neither running nor asleep,
-//! and a frozen watchdog counts no ticks. So wall-clock time alone never gets a call reported.
+//! and a frozen watchdog counts no ticks. So wall-clock time alone never gets a call set aside.
+//! It can only end a call's usual run on a starved worker, so that others commit before its isolated retry.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -13,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use epochwright_cluster::{CrashKind, CrashReport, EngineState, TUNING as CLUSTER_TUNING};
@@ -43,6 +44,9 @@ struct SlowRun {
     slept: Duration,
     /// Its CPU time and sleep so far.
     used: Duration,
+    /// For how long it has had or wanted a CPU, and when it was last seen.
+    runnable: Duration,
+    seen: Instant,
     is_reported: bool,
 }
 
@@ -109,21 +113,35 @@ fn watch(
         // The reading belongs to this run only if the run is still going afterwards.
         let usage = Usage::read(stat).filter(|_| guard.slot.read() == Some((run, running)));
         let Some(usage) = usage else { continue };
-        let SlowRun { opening, slept, used, is_reported } = slow_run.get_or_insert(SlowRun {
-            opening: usage,
-            slept: Duration::ZERO,
-            used: Duration::ZERO,
-            is_reported: false,
-        });
+        let SlowRun { opening, slept, used, runnable, seen, is_reported } =
+            slow_run.get_or_insert(SlowRun {
+                opening: usage,
+                slept: Duration::ZERO,
+                used: Duration::ZERO,
+                runnable: Duration::ZERO,
+                seen: Instant::now(),
+                is_reported: false,
+            });
         *slept += TUNING.guard.watchdog_tick * u32::from(usage.is_asleep);
         let before = std::mem::replace(used, usage.cpu - opening.cpu + *slept);
         guard.charged.add(running.request, used.saturating_sub(before));
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
         interrupter.tick(run, running, Used { cpu: usage.cpu - opening.cpu, mib: grown_mib });
+        // A longer gap is a freeze.
+        let gap =
+            std::mem::replace(seen, Instant::now()).elapsed().min(10 * TUNING.guard.watchdog_tick);
+        *runnable += gap * u32::from(usage.is_runnable);
+        let is_starved = *runnable > *guard.limits.call_time * TUNING.guard.starved_call_times;
         let crash_kind = if *used > *guard.limits.call_time {
             CrashKind::Hung
         } else if grown_mib > guard.limits.call_memory {
             CrashKind::OverMemoryLimit
+        } else if is_starved
+            && !running.suspect
+            && !running.is_isolated_retry
+            && guard.has_recovered.load(Relaxed)
+        {
+            CrashKind::Starved
         } else {
             continue;
         };
@@ -146,7 +164,8 @@ fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: Crash
     let crash_report = guard.slot.crash_report(running, crash_kind, &guard.worker);
     // A run that is merely long needs its guesses, or it would find one entity at a time.
     let reach = guard.reach.load(Relaxed);
-    let was_predicted = guard.guesses.load(Relaxed) > 0 && (reach == 0 || guard.is_interrupted());
+    let is_stuck = reach == 0 && crash_kind != CrashKind::Starved;
+    let was_predicted = guard.guesses.load(Relaxed) > 0 && (is_stuck || guard.is_interrupted());
     let crash_report = CrashReport { reach, was_predicted, ..crash_report };
     let (done, reported) = mpsc::channel();
     // Report on a new thread, because the call may hold any lock.

@@ -96,6 +96,29 @@ fn a_call_that_spins() {
 }
 
 #[test]
+fn a_starved_worker_lets_others_commit_before_it_has_judged_a_call_that_spins() {
+    let rig = Rig::start(1);
+    let pid = rig.cluster.manifest().with_role(Role::Worker).next().unwrap().pid;
+    thread::scope(|scope| {
+        let bad = [line("bad", "0", "commit", json!({"vice": "spin"}))];
+        let (client, began) = (&rig.client, Instant::now());
+        let bad = scope.spawn(move || client.insist(&bad));
+        while workers_that_logged(&rig, "reported the call").is_empty()
+            && began.elapsed() < 4 * PROMISED
+        {
+            for (name, millis) in [("SIGSTOP", 240), ("SIGCONT", 5)] {
+                signal(pid, name);
+                thread::sleep(Duration::from_millis(millis));
+            }
+        }
+        assert_eq!(reports(&rig, "Starved").len(), 1);
+        assert_eq!(rig.client.call("good", "1", "add")["result"], 1);
+        assert_eq!(reports(&rig, "Hung"), []);
+        assert_eq!(bad.join().unwrap()[0]["error"]["code"], "set_aside");
+    });
+}
+
+#[test]
 fn a_call_that_spins_while_its_worker_is_evicted() {
     let rig = Rig::start(3);
     let pids = Vec::from_iter(rig.cluster.manifest().with_role(Role::Worker).map(|it| it.pid));
