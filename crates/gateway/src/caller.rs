@@ -28,7 +28,7 @@ impl Caller {
         Client(self.token.map_or(0, |[low, high, ..]| u16::from_le_bytes([low, high])))
     }
 
-    /// Any token may import. The notes of an import are about request IDs, and are confined as those are.
+    /// A token that may call anything may import. The notes are about request IDs, and are confined as those are.
     pub(crate) fn check_call(
         &self,
         entity: &str,
@@ -36,6 +36,7 @@ impl Caller {
         function: &str,
     ) -> Result<(), Refusal> {
         if entity == imports::TYPE {
+            self.require(|grant| !grant.functions.is_empty(), || "import".into())?;
             self.check_id(key)
         } else {
             self.check_function(entity, function)

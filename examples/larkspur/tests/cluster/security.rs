@@ -225,6 +225,7 @@ fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
         format!("request shop-1 {next}"),
         format!("status {shop}"),
         format!("{deposit} {watcher}"),
+        format!("call $imports notes write {watcher}"),
     ] {
         fails_with(&refused, "forbidden");
     }
