@@ -13,4 +13,6 @@
 **Cost.** That of [W54](W54.md).
 
 **Still open.** A `datetime` with a `ZoneInfo` arrives as the same time with a fixed offset. A refusal was built and [taken back](../passed-values.md), because the guide promises that this works, and programs rely on it.
-To carry the zone's name would change the JSON of stored timers and request IDs, and no other language's client could read it. `test_a_datetime_keeps_its_zone` is expected to fail.
+To carry the zone's name would change the JSON of stored timers and request IDs, and no other language's client could read it.
+It could be carried between functions alone, but that was not built, since it breaks programs that follow the guide. A callee that stores its argument would abort, as a field refuses a `ZoneInfo`.
+Worse, Python subtracts two times of one zone by their clocks. So a callee's `end - start` would silently change by an hour across a change to summer time. `test_a_datetime_keeps_its_zone` is expected to fail.

@@ -28,6 +28,7 @@ That is the mistake in [the mix](../overload-mix.md#large-batches-beside-a-flood
 **Still open.**
 
 - Request IDs are one namespace, so that a call which is retried with a new token runs once. A token without `--id-prefix` can therefore use an ID that it knows or guesses another will use.
+  The cluster cannot tell that from a retry under a new token, and a namespace for each token would run such a retry twice. `test_a_token_cannot_use_up_anothers_id` is expected to fail.
 - One pair of tokens in 65,536 has the same bits, and so shares its flows.
 - Workers share their time budgets by function and entity, not by token. Lookups of all tokens share one queue at a shard's reader.
 - A response that a proxy leaves unread for 30 s still closes the proxy's connection.

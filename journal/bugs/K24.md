@@ -2,13 +2,20 @@
 
 **Found** by a review of the documents' caveats.
 
-**Seen.** A check of arguments that never ends holds its gateway's thread for 2 s, or for 20 s if it blocks. A function that builds a set from a client's colliding integers takes quadratic time.
+**Seen.** A check of arguments that never ends held its gateway's thread for 2 s, or for 20 s if it blocked. A function that builds a set from a client's colliding integers takes quadratic time.
 
-**Cause.** A gateway checks a call in the middle of reading its request, and cannot put it aside. Python's hash of a number has no seed.
+**Cause.** A gateway checked a call in the middle of reading its request, and could not put it aside. Python's hash of a number has no seed.
 
-**Still open.** No fix was built.
+**Fix.** A check gets only its allowance on the thread that serves connections. If it needs more, it runs again on another thread and in another process, and only its own request waits (`slow_checks.rs`).
+For the next second all of that token's checks go to other threads, so that many allowances do not add up.
 
-- The check could go on in the background while its call gets `retry`. But the guide promises that a valid check of up to 2 s passes, also for a client that never repeats. So the gateway must learn to wait for a check without holding its thread.
-- A set that a function builds cannot be watched, and a secret seed would not change the hashes of numbers. Such a call is a slow call like any other, and is [set aside](../slow-calls.md). A `max_length` on the list prevents it.
+A process whose brief check was stopped is replaced, since that check may be valid and in the middle of a library's first use. The process that then finishes it serves the brief checks, so that first use happens once.
 
-**Test.** `test_an_endless_check_holds_other_calls_only_briefly` in `python/tests/test_slow_checks.py` is expected to fail.
+**Test.** `test_other_calls_do_not_wait_for_a_slow_check` in `python/tests/test_slow_checks.py`. It replaces an expected failure that measured only the reserve.
+
+**Cost.** A gateway with such checks has two more processes. A slow check is begun three times.
+
+**Limits.** The later lines of its own batch still wait for a slow check, and so do other slow checks.
+
+**Still open.** A set that a function builds cannot be watched, and a secret seed would not change the hashes of numbers. Such a call is [a slow call](K42.md) like any other, and is [set aside](../slow-calls.md). A `max_length` on the list prevents it.
+`test_colliding_numbers_do_not_slow_a_function_that_builds_a_set` is expected to fail.

@@ -12,4 +12,5 @@
 
 **Cost.** A dependency, `x509-parser`, and up to two sleeping threads.
 
-**Still open.** All nodes share one certificate, which cannot be revoked alone. Messages between workers and snapshot rows are not fuzzed.
+**Still open.** All nodes share one certificate, which cannot be revoked alone, so a leak takes [a new authority](../../docs/operations/security.md#renewing-certificates). `test_each_node_has_a_certificate_of_its_own` is expected to fail.
+Messages between workers and snapshot rows are not fuzzed.

@@ -133,6 +133,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W80](W80.md) | Bytes in a `dict` for a model arrived as their base64 text | fixed |
 | [W81](W81.md) | A model's unset members arrived as set | fixed |
 | [W82](W82.md) | An `Abort` with another base could be caught | fixed |
+| [W85](W85.md) | A client's `OrderedDict` arrived sorted by key | fixed |
 
 ## Security
 
@@ -151,6 +152,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V11](V11.md) | Unknown flags filled a Python node's memory | fixed |
 | [V12](V12.md) | An override made an internal function public | fixed |
 | [V13](V13.md) | Some metrics needed no token on a secured cluster | fixed |
+| [V14](V14.md) | A token without functions could commit calls | fixed |
 
 ## Halts, hangs and crashes
 
@@ -293,7 +295,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K21](K21.md) | Files and addresses that do not name their cluster | open |
 | [K22](K22.md) | The bundled Ceph was open, even with credentials | partly fixed |
 | [K23](K23.md) | One token could stall the calls of others, or get them refused | partly fixed |
-| [K24](K24.md) | A client's argument can stall others | open |
+| [K24](K24.md) | A client's argument can stall others | partly fixed |
 | [K25, the log's part](K25-log.md) | A purge succeeded while a stopped replica kept the data | fixed |
 | [K25](K25-engine.md) | A purge leaves a dropped type's timers and an action's arguments | fixed |
 | [K26](K26.md) | Nothing warned before a certificate expired | partly fixed |
@@ -304,7 +306,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K33](K33.md) | A zone that was cut off link by link took healthy workers with it | partly fixed |
 | [K34](K34.md) | Two workers whose uploads hung were never evicted | fixed |
 | [K40](K40.md) | Input that hangs workers outside a function stops commits | fixed |
-| [K41](K41.md) | A starved worker notices an endless loop late | open |
+| [K41](K41.md) | A starved worker notices an endless loop late | partly fixed |
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
 | [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | partly fixed |

@@ -8,6 +8,8 @@
 | UTF-16 without a byte order mark does not get 415. | Real: [B36](B36.md). |
 | The routes for actions and jobs never unquote `Idempotency-Key`. | Real, and fixed with [W62](W62.md). |
 | In TypeScript, `prefix` after `range` moves the bounds. | As documented: bounds apply to the part after the whole prefix, in every language. |
+| The generated TypeScript type of an `enum.Flag` has only single members, and that of a `dict[str, Any]` has no members. | Real, and fixed. The tests are `test_the_openapi_document_allows_a_flags_combinations` and the last in `scripted.test.ts`. |
+| `/v1/topics` counts Kafka's fillers. | Real, if events came while the filler was being added. One at the end is no longer counted. **Still open:** one between events is, until those before it expire. Finding it would take reading the topic. `nor_is_one_between_events` is expected to fail. |
 
 Not tried yet:
 

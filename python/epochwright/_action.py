@@ -143,7 +143,8 @@ class Action(Generic[P, R]):
 
     @functools.cached_property
     def native(self) -> _native.Action:
-        shape, decode = arguments_shape(self._arguments.type), self._arguments.decode
+        shape = arguments_shape(self._arguments.type, self._arguments.hints)
+        decode = self._arguments.decode
         return _native.Action(self.__name__, self._policy, shape, decode, self._begin)
 
     @functools.cached_property

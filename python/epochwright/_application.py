@@ -1,5 +1,6 @@
 """Hands a set of entity types to the runtime, and turns their exceptions into aborts."""
 
+import enum
 import logging
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -11,7 +12,7 @@ from . import _ambient, _arithmetic, _native, _owners, _pydantic, _schema
 from ._action import Action, Failure, takers
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
-from ._hashing import parts_of
+from ._hashing import all_parts, parts_of
 from ._job import JobResult
 from ._sorted_map import SortedMap
 
@@ -46,7 +47,7 @@ def application(
         name: (
             [it for it in vars(entity).values() if isinstance(it, _native.Field)],
             [it._storage.native for it in vars(entity).values() if isinstance(it, SortedMap)],
-            entity._shapes,
+            {field_id: describe() for field_id, describe in entity._shapes.items()},
         )
         for name, entity in by_name.items()
     }
@@ -108,7 +109,15 @@ def _describe(functions: Sequence[Function]) -> dict[str, Any]:
         }
         for f, ref, result in zip(functions, found[::2], found[1::2], strict=True)
     ]
-    return {"functions": signatures, "schemas": their_schemas | schemas}
+    schemas = their_schemas | schemas
+    # A flag's members can be combined, so they are not all of its values.
+    enums = (it.cls for it in all_parts(tuple[*types]) if isinstance(it, kinds.EnumType))  # type: ignore[valid-type]
+    flags = {it.__name__ for it in enums if issubclass(it, enum.Flag)}
+    for schema in schemas.values():
+        if schema.get("title") in flags and {*map(type, schema.get("enum", ()))} == {int}:
+            del schema["enum"]
+            schema["type"] = "integer"
+    return {"functions": signatures, "schemas": schemas}
 
 
 def _explain(error: BaseException) -> tuple[str, str, bool]:

@@ -1,6 +1,5 @@
 """The arguments of a function or an action: how they are encoded, checked and decoded."""
 
-import contextlib
 import copy
 import enum
 import functools
@@ -21,7 +20,7 @@ from ._json import Changed, to_json, without_unset
 from ._members import abort, place
 from ._passed import Receiver, Untyped
 from ._proof import proof
-from ._set_order import sorted_json, with_sorted_sets
+from ._set_order import refuse_lost_order, sorted_json, with_sorted_sets
 from ._sharing import needs_a_copy
 
 
@@ -44,6 +43,7 @@ class Arguments:
             else:
                 check_default(at, declared.hint, declared.check, parameter.default)
                 parameters.append((parameter.name, declared.hint, _own_copy(parameter.default)))
+        self.hints = [hints.get(name, Any) for name in types]
         #: A struct of them all.
         self.type = msgspec.defstruct(label, parameters, forbid_unknown_fields=True)
         #: Whether they have annotations or models whose checks may take any time.
@@ -84,13 +84,17 @@ class Arguments:
         if is_proved:
             return msgspec.json.encode(given)
         try:
-            with contextlib.suppress(Untyped):
-                return self._write(given, sorted_json)[0]
-            # A client's set may arrive there as a sorted list.
-            return self._write(with_sorted_sets(given), to_json)[0]
+            try:
+                json, read = self._write(given, sorted_json)
+            except Untyped:
+                # A client's set may arrive there as a sorted list.
+                json, read = self._write(with_sorted_sets(given), to_json)
         except (Invalid, Abort):
             # The gateway rejects it, unless it repeats a call that an earlier version allowed.
             return sorted_json(given)
+        if self.has_validators:
+            refuse_lost_order(read)
+        return json
 
     def _bind(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> msgspec.Struct:
         try:

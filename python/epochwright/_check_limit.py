@@ -9,6 +9,9 @@ verdict that a worker could contradict.
 Each check has an allowance. Beyond that it draws on a reserve, which refills slowly. So a slow
 check passes now and then, while a stream of them costs each little more than its allowance.
 Retries would keep the reserve empty, so a stopped check runs again only once it can get more time.
+
+There are three checkers, so that a quick check never waits for a slow one. The first serves
+the gateway's own threads, and the second those that can wait. Only the third has the reserve.
 """
 
 import contextlib
@@ -89,11 +92,22 @@ def _has_hook(cls: type) -> bool:
 def limit(functions: Iterable[Function]) -> None:
     """Hands these functions' checks to a checker. It forks, so the gateway must start after it."""
     checks = {function.native: _check_of(function) for function in functions}
-    checker, reserve, turns = _Checker([*checks.values()]), _Reserve(), _FairLock()
+    template, reserve = _Template([*checks.values()]), _Reserve()
+    brief, aside, patient = (_Checker(template, number) for number in range(3))
 
-    def ask(index: int, arguments: bytes) -> str | None:
-        with turns:
-            answer = reserve.answer(functools.partial(checker.run, index), arguments)
+    def ask(index: int, arguments: bytes, can_wait: bool) -> str | None:
+        answer = _Answer(None, True, 0)
+        if not reserve.has_stopped(arguments):
+            with (checker := aside if can_wait else brief).turns:
+                if (answer := checker.run(index, arguments, _allowance(arguments))).was_stopped:
+                    # A valid check may have been in the middle of filling a library's table.
+                    checker.replace()
+        if answer.was_stopped and can_wait:
+            with patient.turns:
+                answer = reserve.answer(functools.partial(patient.run, index), arguments)
+                if not answer.was_stopped:
+                    # It may have been slow only because it was the first in its process.
+                    brief.exchange(patient)
         if answer.was_stopped:
             raise TimeoutError
         return answer.problem
@@ -135,6 +149,10 @@ def _check_of(function: Function) -> _Check:
     return check
 
 
+def _allowance(arguments: bytes) -> float:
+    return _ALLOWANCE_SECONDS + _ALLOWANCE_SECONDS_PER_BYTE * len(arguments)
+
+
 class _Reserve:
     """Decides how much time each check gets."""
 
@@ -143,16 +161,20 @@ class _Reserve:
         #: By the hash of arguments whose check was stopped: the reserve that they wait for.
         self._needed: dict[int, float] = {}
 
+    def has_stopped(self, arguments: bytes) -> bool:
+        return hash(arguments) in self._needed
+
     def answer(self, run: Callable[[bytes, float], _Answer], arguments: bytes) -> _Answer:
         now = _CLOCKS[0]()
         idle, self._updated = now - self._updated, now
         self._seconds = had = min(self._seconds + idle * _REFILL, _RESERVE_SECONDS)
         if had < self._needed.get(key := hash(arguments), 0):
             return _Answer(None, True, 0)
-        allowance = _ALLOWANCE_SECONDS + _ALLOWANCE_SECONDS_PER_BYTE * len(arguments)
+        allowance = _allowance(arguments)
         answer = run(arguments, allowance + had)
         self._seconds = max(had - max(answer.seconds - allowance, 0), 0)
         self._updated = _CLOCKS[0]()
+        self._needed.pop(key, None)
         if answer.was_stopped:
             self._needed[key] = min(2 * (allowance + had), _RESERVE_SECONDS)
             if len(self._needed) > _MAX_REMEMBERED:
@@ -160,14 +182,33 @@ class _Reserve:
         return answer
 
 
+class _Template:
+    """The gateway's end of the process that forks the checkers."""
+
+    def __init__(self, checks: list[_Check]) -> None:
+        self._link, theirs = _socket_pair()
+        _fork(functools.partial(_fork_checkers, theirs, checks), self._link)
+        theirs.close()
+        self._lock = threading.Lock()
+
+    def start(self, number: int) -> tuple[int, Connection]:
+        """Ends any earlier checker of this number. Returns the new one's process ID and link."""
+        try:
+            with self._lock:
+                self._link.sendall(bytes([number]))
+                process, (descriptor,), _, _ = socket.recv_fds(self._link, 32, 1)
+        except (OSError, ValueError):
+            print("error: cannot start a process to check arguments", file=sys.stderr)
+            os._exit(1)
+        return int(process), Connection(descriptor)
+
+
 class _Checker:
     """The gateway's end of the process that runs the checks."""
 
-    def __init__(self, checks: list[_Check]) -> None:
-        self._template, theirs = _socket_pair()
-        _fork(functools.partial(_fork_checkers, theirs, checks), self._template)
-        theirs.close()
-        self._start()
+    def __init__(self, template: _Template, number: int) -> None:
+        self.turns, self._start = _FairLock(), functools.partial(template.start, number)
+        self._process, self._connection = self._start()
 
     def run(self, index: int, arguments: bytes, seconds: float) -> _Answer:
         began = _CLOCKS[0]()
@@ -175,9 +216,20 @@ class _Checker:
             self._connection.send_bytes(marshal.dumps((index, arguments, seconds)))
             if self._answers_within(seconds + _GRACE_SECONDS):
                 return _Answer(*marshal.loads(self._connection.recv_bytes()))
-        self._connection.close()
-        self._start()
+        self.replace()
         return _Answer(None, True, min(_CLOCKS[0]() - began, seconds))
+
+    def replace(self) -> None:
+        self._connection.close()
+        self._process, self._connection = self._start()
+
+    def exchange(self, other: "_Checker") -> None:
+        """Swaps processes with a checker whose turn this thread has."""
+        with self.turns:
+            own = self._start, self._process, self._connection
+            self._start, self._process = other._start, other._process
+            self._connection = other._connection
+            other._start, other._process, other._connection = own
 
     def _answers_within(self, seconds: float) -> bool:
         # The connection's own `poll` takes longer than most checks.
@@ -188,15 +240,6 @@ class _Checker:
             if _used(began := began or now, now) + _ALLOWANCE_SECONDS >= seconds:
                 return False
         return True
-
-    def _start(self) -> None:
-        try:
-            self._template.sendall(b".")
-            process, (descriptor,), _, _ = socket.recv_fds(self._template, 32, 1)
-        except (OSError, ValueError):
-            print("error: cannot start a process to check arguments", file=sys.stderr)
-            os._exit(1)
-        self._process, self._connection = int(process), Connection(descriptor)
 
 
 def _main_thread_seconds(process: int) -> float:
@@ -212,22 +255,28 @@ def _used(began: Sequence[float], now: Sequence[float]) -> float:
 
 
 def _fork_checkers(gateway: socket.socket, checks: list[_Check]) -> None:
-    """Replaces the checker whenever the gateway asks, and ends with the gateway."""
-    for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, signal.SIG_IGN)
+    """Replaces a checker whenever the gateway asks, and ends with the gateway."""
+    for ignored in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(ignored, signal.SIG_IGN)
     # The application's own handler would reap a checker.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    is_wanted = gateway.recv(1)
-    while is_wanted:
-        ours, theirs = _socket_pair()
-        checker = _fork(functools.partial(_serve, ours, checks), gateway, theirs)
-        try:
+    checkers: dict[bytes, int] = {}
+    try:
+        while number := gateway.recv(1):
+            if number in checkers:
+                _end(checkers.pop(number))
+            ours, theirs = _socket_pair()
+            checkers[number] = _fork(functools.partial(_serve, ours, checks), gateway, theirs)
             with ours, theirs:
-                socket.send_fds(gateway, [b"%d" % checker], [theirs.fileno()])
-            is_wanted = gateway.recv(1)
-        finally:
-            os.kill(checker, signal.SIGKILL)
-            os.waitpid(checker, 0)
+                socket.send_fds(gateway, [b"%d" % checkers[number]], [theirs.fileno()])
+    finally:
+        for checker in checkers.values():
+            _end(checker)
+
+
+def _end(child: int) -> None:
+    os.kill(child, signal.SIGKILL)
+    os.waitpid(child, 0)
 
 
 def _serve(link: socket.socket, checks: list[_Check]) -> None:

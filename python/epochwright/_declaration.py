@@ -6,6 +6,7 @@ This happens when the class is first needed, so that its hints may name what is 
 import functools
 import inspect
 import typing
+from collections.abc import Callable
 from typing import Any, ClassVar, Final
 
 from msgspec import inspect as kinds
@@ -145,7 +146,7 @@ def _refuse_idle_members(entity: type, members: dict[str, Any]) -> None:
 
 def _field(
     entity: type[Entity], schema: dict[str, Any], hint: Any, convert: tuple[_schema.Conversion, ...]
-) -> tuple[_native.Field, list[str]]:
+) -> tuple[_native.Field, list[Callable[[], str]]]:
     """The field, and the shapes of the types that it has had."""
     name = schema["name"]
     where = f"{entity.__name__}.{name}"

@@ -215,7 +215,7 @@ class Entity(metaclass=_EntityType):
     _field_schemas: ClassVar[list[dict[str, Any]]]
     _field_types: ClassVar[dict[str, str]]
     _index_types: ClassVar[list[dict[str, Any]]]
-    _shapes: ClassVar[dict[int, str]]
+    _shapes: ClassVar[dict[int, Callable[[], str]]]
     _reference: ClassVar[Callable[[str], Any]]
     if TYPE_CHECKING:
         # Its module sets this, since that one imports this one.

@@ -71,7 +71,7 @@ def declare_function(
         result_proof=proof(result, msgspec.json.encode, bool(returned.check)),
         is_result_constrained=returned.is_constrained,
         decode_result=decode_result,
-        arguments_shape=arguments_shape(arguments.type),
+        arguments_shape=arguments_shape(arguments.type, arguments.hints),
     )
     doc = inspect.getdoc(method) or ""
     return Function(

@@ -73,7 +73,8 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
     start = f"{getattr(module, '__version__', '0')}+{sys.implementation.cache_tag}."
     version = start + fingerprint(bundle, settings.versioned(), libraries, entities)
     early_version = start + early_fingerprint(bundle, entities)
-    same_types_as = [early_version, getattr(module, "__same_types_as__", "")]
+    vouched = getattr(module, "__same_types_as__", "")
+    same_types_as = [early_version, *([vouched] if isinstance(vouched, str) else vouched)]
     dropped = getattr(module, "__dropped__", ())
     return application(entities, version, dropped, same_types_as, declared_actions), version
 

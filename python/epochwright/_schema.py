@@ -5,9 +5,11 @@ The rules are the engine's, in `schema.rs`.
 
 import contextlib
 import dataclasses
+import functools
 import inspect
 import typing
 from collections.abc import Callable, Iterable, Sequence
+from itertools import zip_longest
 from typing import Any, TypeVar
 
 import msgspec
@@ -15,6 +17,7 @@ import msgspec
 from . import _native, _stored
 from ._constraints import check_part
 from ._declared import Declared
+from ._samples import converted
 from ._shape import shape
 
 T = TypeVar("T")
@@ -95,9 +98,20 @@ def _old_type(conversion: Conversion) -> Any:
 
 def shapes(
     hint: Any, conversions: Sequence[Conversion], key_parts: Sequence[type] = ()
-) -> list[str]:
-    """The shape of each type that a field has had, oldest first. `[]` is that of a plain type."""
-    return [shape(it, key_parts) or "[]" for it in (*map(_old_type, conversions), hint)]
+) -> list[Callable[[], str]]:
+    """What gives the shape of each type that a field has had, oldest first.
+
+    `[]` is that of a plain type. A client needs none, so it does not run the conversions.
+    """
+
+    def with_samples(described: str, conversion: Conversion | None) -> str:
+        if not (conversion and (results := converted(conversion, _old_type(conversion)))):
+            return described or "[]"
+        first, *others = msgspec.json.decode(described or "[{}]")
+        return msgspec.json.encode([first | {"converted": results}, *others]).decode()
+
+    described = [shape(it, key_parts) for it in (*map(_old_type, conversions), hint)]
+    return [functools.partial(with_samples, *it) for it in zip_longest(described, conversions)]
 
 
 def upgrade_check(where: str, hint: Any) -> Callable[[bytes, Any], None]:

@@ -5,11 +5,12 @@ differs between processes, and between equal sets that were filled in different 
 """
 
 import operator
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import Any
 
-from ._json import in_full, to_json
+from ._hints import member_names
+from ._json import Changed, in_full, to_json
 from ._pydantic import extra_members
 from ._stored import replaced, with_members
 
@@ -19,6 +20,22 @@ _PLAIN = frozenset((str, int, float, bool, bytes, type(None)))
 def sorted_json(value: Any, encode: Callable[[Any], bytes] = in_full) -> bytes:
     json = to_json(value, encode)
     return json if json.find(b"[") < 0 else encode(with_sorted_sets(value))
+
+
+def refuse_lost_order(read: Any) -> None:
+    """A gateway sorts the keys of every object, which makes another value of an `OrderedDict`."""
+    parts = [read]
+    for part in parts:
+        if isinstance(part, OrderedDict):
+            names = [in_full(key).strip(b'"') + b'"' for key in part]
+            if names != sorted(names):
+                raise Changed(
+                    "an `OrderedDict` would arrive sorted by key; declare a list of pairs"
+                )
+        if isinstance(part, dict | list | tuple | deque):
+            parts += part.values() if isinstance(part, dict) else part
+        elif type(part) not in _PLAIN:
+            parts += (getattr(part, name, None) for name in member_names(type(part)))
 
 
 def with_sorted_sets(value: Any) -> Any:

@@ -4,7 +4,7 @@ The engine's `model/shape` reads this, and says why it is needed.
 """
 
 import enum
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -12,6 +12,7 @@ from msgspec import inspect as kinds
 
 from . import _stored
 from ._hashing import class_of, type_info
+from ._validators import validators
 
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
 #: A type needs a shape if one of its nodes has one of these parts.
@@ -33,14 +34,16 @@ def shape(hint: Any, key_parts: Sequence[type] = ()) -> str:
     return msgspec.json.encode(nodes.all).decode() if has_meaning else ""
 
 
-def arguments_shape(arguments: type[msgspec.Struct]) -> str:
+def arguments_shape(arguments: type[msgspec.Struct], hints: Iterable[Any]) -> str:
     """That of a function's arguments, which timers hold. Their defaults are its own affair."""
     nodes = _Nodes()
     nodes.index(type_info(arguments))
     for member in nodes.all[0]["records"][0]["members"]:
         member.pop("default", None)
     has_meaning = any(node.keys() & {*_MEANINGS, "float_bits", "is_set"} for node in nodes.all[1:])
-    return msgspec.json.encode(nodes.all).decode() if has_meaning else "[]"
+    if found := sorted({it for hint in hints for it in validators(hint)}):
+        nodes.all[0]["validators"] = found
+    return msgspec.json.encode(nodes.all).decode() if has_meaning or found else "[]"
 
 
 class _Nodes:

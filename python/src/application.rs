@@ -9,7 +9,8 @@ use epochwright::glue::{FieldWriter, changed_kind, check_kept_encoded};
 use epochwright_engine::actions::{ActionType, Attempt, Ending, Given, Task};
 use epochwright_engine::indexes::IndexType;
 use epochwright_engine::{
-    Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, StoredEntity, TypeSchema,
+    Description, FieldId, FunctionId, Invocation, Json, Patience, Scope, Stop, StoredEntity,
+    TypeSchema,
 };
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyMemoryError, PyValueError};
@@ -195,12 +196,14 @@ impl epochwright_engine::Application for Functions {
         &self,
         function: FunctionId,
         arguments: &[u8],
+        patience: Patience,
     ) -> Option<Result<(), String>> {
         let Some(check) = self.functions[usize::from(function.0)].get().limited_check.get() else {
             return Some(self.check_arguments(function, arguments));
         };
+        let can_wait = (patience != Patience::None).then_some(patience == Patience::Full)?;
         let problem: Option<String> =
-            attach(|py| check.call1(py, (arguments,)).ok()?.extract(py).ok())?;
+            attach(|py| check.call1(py, (arguments, can_wait)).ok()?.extract(py).ok())?;
         Some(problem.map_or(Ok(()), Err))
     }
 

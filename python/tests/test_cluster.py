@@ -345,3 +345,12 @@ def test_an_upgrade_adds_fields_and_refuses_what_it_cannot_read(tmp_path: Path) 
         upgraded = run("upgrade", second, "--dir", cluster.folder)
         assert upgraded.returncode == 0, upgraded.stderr
         assert counter.add() == ["second", 3, 7]
+
+
+def test_the_openapi_document_allows_a_flags_combinations(tmp_path: Path) -> None:
+    (app := tmp_path / "app.py").write_text(
+        "import enum, epochwright\nRights = enum.Flag('Rights', 'READ WRITE')\n"
+        "class Door(epochwright.Entity):\n    def allow(self, rights: Rights) -> None: ...\n"
+    )
+    schemas = json.loads(run("openapi", app).stdout)["components"]["schemas"]
+    assert schemas["Rights"]["type"] == "integer" and "enum" not in schemas["Rights"]

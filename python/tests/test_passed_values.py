@@ -3,7 +3,7 @@
 
 import enum
 import random
-from collections import Counter
+from collections import Counter, OrderedDict
 from dataclasses import make_dataclass
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
@@ -303,6 +303,13 @@ def test_a_member_stays_unset_if_the_callee_is_sure_to_make_the_same(is_in_root)
     found = travel(type(value), value)
     for way in "client", "argument", "timer", "job", "action":
         assert (found[way].root[0] if is_in_root else found[way]).model_fields_set == {"day"}
+
+
+def test_a_client_refuses_an_ordered_dict_that_a_gateway_would_sort():
+    queue = create_model("Queue", fans=OrderedDict[int, str])
+    assert "client" in travel(queue, queue(fans={1: "a", 2: "b"}))
+    found = travel(queue, queue(fans={9: "a", 10: "b"}))
+    assert "client" not in found and [*found["argument"].fans] == [9, 10]
 
 
 def test_a_call_by_name_has_all_of_a_models_members():

@@ -300,10 +300,14 @@ class Reader(Entity):
         self.seen = end
         return end
 """
+UNINTERRUPTED = pytest.mark.xfail(strict=True, reason="H62: C code cannot be interrupted")
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("function", "recoveries"), [("in_python", 0), ("in_c", 1)])
+@pytest.mark.parametrize(
+    ("function", "recoveries"),
+    [("in_python", 0), ("in_c", 1), pytest.param("in_c", 0, marks=UNINTERRUPTED)],
+)
 def test_a_loop_on_a_guessed_result_is_stopped_or_gets_no_more(tmp_path, function, recoveries):
     (app := tmp_path / "readers.py").write_text(READERS)
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:

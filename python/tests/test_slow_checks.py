@@ -143,11 +143,54 @@ def test_so_does_one_that_no_signal_stops_and_its_process_ends_with_the_gateway(
                 assert json.load(reply)["outcome"] == "retry"
         assert door.count(number={"text": "2"}) == "2"
         line = Path(f"/proc/{cluster.node('gateway-0')['pid']}/cmdline").read_bytes()
-        assert len(processes := processes_with(line)) == 3
+        assert len(processes := processes_with(line)) == 5
         for process in processes:
             os.kill(process, signal.SIGSTOP)
         cluster.signal("gateway-0", signal.SIGKILL)
         wait_until(lambda: not processes_with(line))
+
+
+GATED = """
+import ctypes, time
+from epochwright import Entity, Value, _check_limit
+
+_check_limit._RESERVE_SECONDS = 1000
+C = ctypes.CDLL(None)
+
+class Gate(Value):
+    file: str = ""
+
+    def __post_init__(self) -> None:
+        while self.file and C.access(self.file.encode(), 0):
+            C.mkdir(self.file.encode() + b"-awaited", 0o700)
+            time.sleep(0.01)
+
+class Door(Entity):
+    def enter(self, gate: Gate) -> int:
+        return 1
+"""
+
+
+@pytest.mark.parametrize("path", ["batch", "call/door/a/enter"])
+def test_other_calls_do_not_wait_for_a_slow_check(tmp_path: Path, path: str) -> None:
+    def send(file: object) -> Any:
+        body: Any = {"gate": {"file": str(file)}}
+        if path == "batch":
+            body = {"entity": "door", "key": "a", "function": "enter", "args": body}
+        url = f"{cluster.gateways[0]}/v1/{path}"
+        with urllib.request.urlopen(url, json.dumps(body).encode(), 60) as reply:
+            return json.load(reply)["outcome"]
+
+    (app := tmp_path / "app.py").write_text(GATED)
+    with ThreadPoolExecutor() as pool, up(app, tmp_path / "data", "--gateways", "1") as cluster:
+        slow = pool.submit(send, tmp_path / "open")
+        wait_until((tmp_path / "open-awaited").exists)
+        for _ in range(20):
+            with Client(cluster.gateways, timeout=30) as client:
+                assert client.entity("door", "b").enter(gate={}) == 1
+        assert not slow.done()
+        (tmp_path / "open").touch()
+        assert slow.result() == "committed"
 
 
 CHECKER = """
@@ -162,7 +205,7 @@ def check(arguments):
     thread.join()
 
 _check_limit._SHARE_OF_WALL_TIME = 1e-6
-checker = _check_limit._Checker([check])
+checker = _check_limit._Checker(_check_limit._Template([check]), 0)
 """
 
 
@@ -249,9 +292,3 @@ def test_slow_checks_that_are_retried_pass_in_the_end(monkeypatch: pytest.Monkey
         waiting = [it for it in waiting if not machine.passes(it)]
         machine.wall += 1
     assert not waiting
-
-
-@pytest.mark.xfail(strict=True, reason="K24: a check that draws on the reserve holds its thread")
-def test_an_endless_check_holds_other_calls_only_briefly(monkeypatch: pytest.MonkeyPatch) -> None:
-    began = (machine := Machine(monkeypatch, slowdown=1)).wall
-    assert not machine.passes(b"60") and machine.wall - began < 0.5

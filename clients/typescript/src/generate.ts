@@ -67,6 +67,8 @@ function adapt(name: string, value: JSONSchema | string | null, bigint: boolean)
   }
   if (Array.isArray(value?.prefixItems)) return { ...value, items: value.prefixItems };
   const types = [value?.type].flat();
+  if (types.includes("object") && !value?.properties)
+    return { additionalProperties: true, ...value };
   if (!bigint || !types.includes("integer") || value?.enum) return value;
   const names = types.map((type) => (type === "integer" ? "number | bigint" : type));
   return { ...value, tsType: `(${names.join(" | ")})` };

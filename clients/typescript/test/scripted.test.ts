@@ -224,3 +224,14 @@ test("large integers keep their place in a list and in a union", () => {
   assert.match(types, /\(number \| bigint\)\[\]/);
   assert.match(types, /number \| bigint \| string/);
 });
+
+test("an object without declared members is typed as having any", () => {
+  const json = (schema: object) => ({ content: { "application/json": { schema } } });
+  const args = { type: "object", properties: { more: { type: "object" } } };
+  const post = { requestBody: json(args), responses: { 200: json({}) } };
+  const paths = { "/v1/call/fan/{key}/note": { post } };
+  const input = JSON.stringify({ info: { version: "1" }, paths, components: { schemas: {} } });
+  const types = execFileSync("node", ["dist/cli.js", "-"], { input }).toString();
+  assert.match(types, /more\?: \{\s+\[k: string\]: unknown;/);
+  assert.equal(types.split("[k: string]").length, 2);
+});

@@ -48,6 +48,7 @@ mod previews;
 mod reads;
 mod reply_writer;
 mod shards;
+mod slow_checks;
 mod submission;
 mod threads;
 mod throttle;

@@ -107,6 +107,10 @@ pub(crate) struct HttpTuning {
     pub(crate) ready_after_reply: Duration,
     /// How long `/readyz` waits for its probe. Load balancers expect a prompt answer.
     pub(crate) ready_probe_timeout: Duration,
+    /// For this long after a token's check of arguments was slow, its checks run on threads of their own.
+    pub(crate) slow_check_memory: Duration,
+    /// How many of those one token may have.
+    pub(crate) slow_check_threads: usize,
     /// How often a gateway logs that its version keeps it from being ready. Most starts are quicker.
     pub(crate) other_version_reminder: Duration,
     /// The console shows a worker that takes longer as not answering.
@@ -302,6 +306,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         ready_after_reply: Duration::from_millis(250),
         other_version_reminder: Duration::from_secs(10),
         ready_probe_timeout: Duration::from_secs(1),
+        slow_check_memory: Duration::from_secs(1),
+        slow_check_threads: 16,
         console_timeout: Duration::from_millis(400),
         console_cache: Duration::from_millis(200),
     },

@@ -5,7 +5,6 @@
 //! call's ID may belong to a call that another version ran. So an unknown function or a wrong
 //! argument is rejected only after a worker has checked the ID.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -13,7 +12,7 @@ use epochwright_api::canonical::Canonicalizer;
 use epochwright_api::checks::{check_key, check_size};
 use epochwright_cluster::overload::Flows;
 use epochwright_engine::actions::is_reserved;
-use epochwright_engine::{Application, FunctionId};
+use epochwright_engine::{Application, FunctionId, Patience};
 use hyper::StatusCode;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -22,6 +21,7 @@ use crate::caller::Caller;
 use crate::limits;
 use crate::line::{Line, Text};
 use crate::outcome::Refusal;
+use crate::slow_checks::{Checks, Verdict};
 use crate::submission::{Calls, Rejection};
 use crate::throttle::{Gate, Throttle};
 use crate::traces::{Parent, Trace};
@@ -30,6 +30,7 @@ use crate::traces::{Parent, Trace};
 pub(crate) struct Catalog {
     application: Arc<dyn Application>,
     entities: Vec<EntityType>,
+    checks: Arc<Checks>,
 }
 
 struct EntityType {
@@ -49,18 +50,7 @@ impl Catalog {
                     .push(EntityType { name: function.entity.clone(), functions: vec![entry] }),
             }
         }
-        Self { application, entities }
-    }
-
-    /// This runs the application's own code, on whatever a client sends. `None` if it took too long.
-    fn check_arguments(
-        &self,
-        function: FunctionId,
-        arguments: &[u8],
-    ) -> Option<Result<(), String>> {
-        let check = || self.application.check_arguments_in_time(function, arguments);
-        catch_unwind(AssertUnwindSafe(check))
-            .unwrap_or_else(|_| Some(Err("decoding them panicked".into())))
+        Self { checks: Checks::new(application.clone()).into(), application, entities }
     }
 
     pub(crate) fn function(&self, id: FunctionId) -> Option<&epochwright_engine::Function> {
@@ -119,13 +109,30 @@ pub(crate) struct Validator<'a> {
     canonicalizer: Canonicalizer,
     /// The bytes that writing out numbers has added to this request.
     growth: usize,
+    patience: Patience,
+    /// The last call's check, if it gave up.
+    unfinished: Option<(FunctionId, Vec<u8>)>,
+    /// The outcome of that check on another thread, for when the call comes again.
+    finished: Option<Verdict>,
 }
 
 impl<'a> Validator<'a> {
     pub(crate) fn new(catalog: &'a Catalog, throttle: &'a Throttle, caller: &'a Caller) -> Self {
         let (gate, now, canonicalizer) =
             (throttle.gate(), Instant::now(), Canonicalizer::default());
-        Self { catalog, gate, now, caller, canonicalizer, growth: 0 }
+        let (patience, unfinished, finished) =
+            (catalog.checks.patience(caller.client(), now), None, None);
+        Self {
+            catalog,
+            gate,
+            now,
+            caller,
+            canonicalizer,
+            growth: 0,
+            patience,
+            unfinished,
+            finished,
+        }
     }
 
     /// Says whether the client has sent these calls before.
@@ -143,12 +150,26 @@ impl<'a> Validator<'a> {
         let has_retries = self.gate.has_retries;
         (self.gate, self.now) = (throttle.gate(), Instant::now());
         self.gate.has_retries = has_retries;
+        self.patience = self.catalog.checks.patience(self.caller.client(), self.now);
+    }
+
+    /// If so, the last call's refusal does not count. It must come again after [`Self::finish_check`].
+    pub(crate) fn has_unfinished_check(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    pub(crate) async fn finish_check(&mut self) {
+        if let Some(check) = self.unfinished.take() {
+            let (checks, client) = (Arc::clone(&self.catalog.checks), self.caller.client());
+            self.finished = Some(checks.check_aside(client, check, self.patience).await);
+        }
     }
 
     /// Adds the call to `calls` if it is valid or its ID must be checked, unless it is throttled.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
         let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments, parent } =
             *call;
+        let finished = self.finished.take();
         check_id(id)?;
         self.caller.check_call(entity, key, name)?;
         if !is_read {
@@ -157,7 +178,8 @@ impl<'a> Validator<'a> {
         check_key(key)?;
         let function = self.catalog.find(entity, name);
         let flows = Flows::of(entity, key, name).of_client(self.caller.client());
-        if function.is_ok() && !is_read && !self.gate.allows(flows, self.now) {
+        let is_throttled = function.is_ok() && !is_read && finished.is_none();
+        if is_throttled && !self.gate.allows(flows, self.now) {
             return Err(Refusal::OVERLOADED);
         }
         if self.growth > limits::BATCH_BYTES {
@@ -172,7 +194,11 @@ impl<'a> Validator<'a> {
             check_size(canonical)?;
             let checked = match function {
                 Ok(function) => {
-                    let fits = self.catalog.check_arguments(function, canonical);
+                    let fits = finished.unwrap_or_else(|| {
+                        let fits = self.catalog.checks.check(function, canonical, self.patience);
+                        self.unfinished = fits.is_none().then(|| (function, canonical.into()));
+                        fits
+                    });
                     self.now = Instant::now();
                     fits.ok_or(Refusal::SLOW_CHECK)?.map(|()| function).map_err(|problem| {
                         let message = format!("wrong arguments for {entity}.{name}: {problem}");

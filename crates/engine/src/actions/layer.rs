@@ -401,9 +401,10 @@ impl Application for Layer {
         &self,
         function: FunctionId,
         arguments: &[u8],
+        patience: crate::Patience,
     ) -> Option<Result<(), String>> {
         match self.kind(function) {
-            Kind::Own => self.inner.check_arguments_in_time(function, arguments),
+            Kind::Own => self.inner.check_arguments_in_time(function, arguments, patience),
             _ => Some(self.check_arguments(function, arguments)),
         }
     }

@@ -74,11 +74,12 @@ pub trait Application: Send + Sync {
     /// Says what to fix if `arguments`, a JSON object, do not fit the function.
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String>;
 
-    /// The same for a gateway, where other clients wait meanwhile. It may give up, and return `None`.
+    /// The same for a gateway. A check that may take any time can give up, and return `None`.
     fn check_arguments_in_time(
         &self,
         function: FunctionId,
         arguments: &[u8],
+        _patience: Patience,
     ) -> Option<Result<(), String>> {
         Some(self.check_arguments(function, arguments))
     }
@@ -221,6 +222,16 @@ pub(crate) fn is_hash_of(hash: u64, version: &str) -> bool {
 /// The types that an application has, without those that it drops.
 pub(crate) fn live_types(application: &dyn Application) -> impl Iterator<Item = &TypeSchema> {
     application.schema().iter().filter(|declared| declared.is_live())
+}
+
+/// How long a gateway's thread can wait for a check of arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Patience {
+    None,
+    /// Other clients wait meanwhile.
+    Brief,
+    /// The thread has no other work.
+    Full,
 }
 
 /// One function, to be run on one entity.

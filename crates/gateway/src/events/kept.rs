@@ -132,12 +132,14 @@ impl Kept {
             }
         }
         let lasts = partitions.map(|at| unread(cursor, at).next_back()).collect();
+        let mut events = cursor.distance_to(&self.ends());
         for (at, last) in self.read(topics, topic, lasts).await?.into_iter().enumerate() {
             if !unread(cursor, at).is_empty() {
                 cursor.marks[at] = last.as_deref().map(Mark::of);
+                // Events may have come while it was being added.
+                events -= u64::from(last.as_deref().is_some_and(is_filler));
             }
         }
-        let events = cursor.distance_to(&self.ends());
         cursor.next = self.ends();
         Ok(events)
     }

@@ -72,6 +72,7 @@ impl Frontend {
             }
             unparsed.set(admitted.amount());
             if !rest.is_empty() {
+                validator.finish_check().await;
                 tokio::task::yield_now().await;
                 validator.resume(&self.backpressure.throttle);
                 // Rejections can be far larger than their lines.
@@ -109,7 +110,7 @@ impl Frontend {
             && validator.now() < end
             && !calls.is_full()
             && !reads.is_full()
-            && let Some(line) = lines.split_off_first()
+            && let Some((line, later)) = lines.split_first()
         {
             read += line.len();
             let mut refuse = |refusal: Refusal, id: Option<&str>| {
@@ -120,13 +121,14 @@ impl Frontend {
                 client.write(0, &self.metrics, |out| refusal.write(id, out));
             };
             match Line::parse(line) {
-                Ok(line) => {
-                    if let Err(refusal) = validator.line(&line, parent, &mut calls, &mut reads) {
-                        refuse(refusal, line.id.as_ref().map(|id| &*id.0));
-                    }
-                }
+                Ok(line) => match validator.line(&line, parent, &mut calls, &mut reads) {
+                    Ok(()) => {}
+                    Err(_) if validator.has_unfinished_check() => break,
+                    Err(refusal) => refuse(refusal, line.id.as_ref().map(|id| &*id.0)),
+                },
                 Err(refusal) => refuse(refusal, salvage_id(line).as_deref()),
             }
+            *lines = later;
         }
         client.flush(&self.metrics);
         (calls, reads)

@@ -318,12 +318,21 @@ impl Frontend {
 
         let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
-        let reply = batcher.submit_call(caller.token, |calls| {
-            let parent = &parent(head);
-            let call =
-                Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
-            Validator::new(&self.catalog, &self.backpressure.throttle, caller).call(&call, calls)
-        })?;
+        let parent = &parent(head);
+        let call = &Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
+        let throttle = &self.backpressure.throttle;
+        let submitted = {
+            let mut validator = Validator::new(&self.catalog, throttle, caller);
+            let reply = batcher.submit_call(caller.token, |calls| validator.call(call, calls));
+            if validator.has_unfinished_check() { Err(Box::new(validator)) } else { Ok(reply?) }
+        };
+        let reply = match submitted {
+            Ok(reply) => reply,
+            Err(mut validator) => {
+                Box::pin(validator.finish_check()).await;
+                batcher.submit_call(caller.token, |calls| validator.call(call, calls))?
+            }
+        };
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }

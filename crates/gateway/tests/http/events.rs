@@ -362,3 +362,26 @@ async fn purged_events_are_not_served_although_a_late_append_repeats_them() {
     cluster.change(|state| state.events.push(later.into()));
     assert_eq!(values(client, ALL).await, [2, 7]);
 }
+
+async fn count_around_a_filler(later_events: u64) {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..3);
+    drop_events(&cluster, client, 2).await;
+    cluster.change(|state| state.events.push(r#"{"filler":1}"#.into()));
+    publish(&cluster, 3..3 + later_events);
+    let topic = client.get("/v1/topics/tickets").await.json();
+    assert_eq!(topic["events"], 1 + later_events, "the filler was counted");
+}
+
+#[tokio::test]
+async fn a_filler_after_the_last_event_is_not_counted() {
+    count_around_a_filler(0).await;
+}
+
+/// A known issue: see journal/bugs/leads-clients.md.
+#[tokio::test]
+#[should_panic(expected = "the filler was counted")]
+async fn nor_is_one_between_events() {
+    count_around_a_filler(1).await;
+}
