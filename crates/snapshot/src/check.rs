@@ -47,7 +47,7 @@ impl Snapshots {
             let stacks = stacks.map(|(_, stack)| stack).collect();
             match detour.snapshots.check_stacks(stacks, check).await {
                 Ok(()) => return Ok(()),
-                Err(error) => detour.avoid(error, &|_| true).await?,
+                Err(error) => detour.avoid(error, Default::default()).await?,
             }
         }
     }

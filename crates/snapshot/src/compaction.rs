@@ -114,7 +114,9 @@ impl Compaction {
                 self.skip();
                 Ok(Some(0))
             }
-            outcome => outcome,
+            outcome => outcome.inspect_err(|error| {
+                self.writer.state.lock().policy.unreadable.extend(error.object());
+            }),
         }
     }
 

@@ -19,6 +19,7 @@ use crate::{Error, Listed, ObjectStore, Part, Snapshots};
 /// No worker begins so many jobs in one view.
 const READERS_JOB: JobNumber = JobNumber::MAX;
 
+#[derive(Clone)]
 pub(crate) struct Detour {
     pub snapshots: Snapshots,
     pub manifest: Manifest,

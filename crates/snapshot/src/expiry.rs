@@ -24,7 +24,7 @@ pub(crate) struct Expiry {
     first: Second,
     /// A quarter of their bytes have expired after this second.
     quarter: Second,
-    last: Second,
+    pub last: Second,
 }
 
 impl Expiry {

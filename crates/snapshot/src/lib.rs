@@ -47,6 +47,7 @@ mod expiry;
 mod fetch;
 mod insistent;
 mod load;
+mod lost_ids;
 mod manifest;
 mod memory;
 mod mend;
@@ -107,12 +108,13 @@ pub struct Snapshots {
     /// The objects in which a read has met damage, and which a [`Scrub`] checks first.
     suspects: Arc<Mutex<BTreeSet<name::ObjectName>>>,
     scrub_queue: Arc<Mutex<scrub::Queue>>,
+    is_recovering: bool,
 }
 
 impl Snapshots {
     pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
         let (value_indexes, suspects, scrub_queue) = Default::default();
-        Self { store, spawner, tuning, value_indexes, suspects, scrub_queue }
+        Self { store, spawner, tuning, value_indexes, suspects, scrub_queue, is_recovering: false }
     }
 
     /// The same snapshots, through a wrapper around their store.

@@ -7,10 +7,12 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
+use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
+use epochwright_engine::expiry::Second;
 use epochwright_engine::{ExpiringHash, IdHash, Malformed, Partition, PartitionId, Secret, kind};
 use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::manifest::{Manifest, Stacks};
 use crate::segment::{Segment, block_bytes};
@@ -34,6 +36,9 @@ pub trait Sink: Send + 'static {
 
     /// Takes the hashes of the request IDs that expire.
     fn restore_expiring_ids(&mut self, _lists: &[&[ExpiringHash]]) {}
+
+    /// Learns that the hashes of some IDs are lost. They expire by the second `through`, or never.
+    fn lose_ids(&mut self, _through: Option<Second>) {}
 }
 
 impl Sink for Partition {
@@ -51,6 +56,10 @@ impl Sink for Partition {
 
     fn restore_expiring_ids(&mut self, lists: &[&[ExpiringHash]]) {
         Partition::restore_expiring_ids(self, lists);
+    }
+
+    fn lose_ids(&mut self, through: Option<Second>) {
+        Partition::lose_ids(self, through);
     }
 }
 
@@ -103,30 +112,55 @@ impl Snapshots {
         group: Vec<(PartitionId, Stacks)>,
         view: &View,
     ) -> Result<BTreeMap<PartitionId, S>, Error> {
-        let partitions = view.placement.owners.len();
         let lists =
             group.iter().flat_map(|(_, stacks)| hashed_for::<S>(stacks)).map(Segment::hashes);
         let lists = Vec::from_iter(lists);
-        let (sinks, lists) =
-            try_join(self.load_entries::<S>(&group, view.secret), self.fetch(&lists)).await?;
-        let mut lists = lists.into_iter();
-        let finished = group.iter().zip(sinks.into_values()).map(|((id, stacks), mut sink)| {
-            let (id, lists) =
-                (*id, Vec::from_iter(hashed_for::<S>(stacks).copied().zip(&mut lists)));
-            self.spawner.run(move || {
-                let (mut lasting, mut expiring) = (Vec::new(), Vec::new());
-                for (segment, bytes) in &lists {
-                    match segment.expiry {
-                        None => lasting.push(segment.decode_hashes(bytes)?),
-                        Some(_) => expiring.push(segment.decode_hashes(bytes)?),
-                    }
-                }
-                sink.restore_old_ids(&lasting, partitions);
-                sink.restore_expiring_ids(&expiring);
-                Ok((id, sink))
-            })
-        });
+        let lists = self.fetch_each(&lists, self.tuning.small_bytes());
+        let (sinks, lists) = try_join(self.load_entries::<S>(&group, view.secret), lists).await?;
+        let (mut lists, mut finished) = (lists.into_iter(), Vec::new());
+        for ((id, stacks), sink) in group.iter().zip(sinks.into_values()) {
+            let lists = Vec::from_iter(hashed_for::<S>(stacks).copied().zip(&mut lists));
+            finished.push(self.load_ids(sink, view, stacks, lists).map_ok(|sink| (*id, sink)));
+        }
         Ok(try_join_all(finished).await?.into_iter().collect())
+    }
+
+    async fn load_ids<S: Sink>(
+        &self,
+        mut sink: S,
+        view: &View,
+        stacks: &Stacks,
+        lists: Vec<(Segment, Result<Bytes, Error>)>,
+    ) -> Result<S, Error> {
+        let (lists, unreadable): (Vec<_>, Vec<_>) = lists.into_iter().partition(|(it, bytes)| {
+            bytes.as_ref().is_ok_and(|bytes| it.hashes().is_intact(bytes))
+        });
+        let salvage = |kind| {
+            let is_of_kind = |it: &Segment| it.expiry.is_none() == (kind == kind::REPLY);
+            let segments = unreadable.iter().map(|(it, _)| *it).filter(is_of_kind).collect();
+            self.salvage_ids(view.secret, stacks, kind, segments)
+        };
+        let salvaged = [salvage(kind::REPLY).await?, salvage(kind::EXPIRING).await?];
+        for Segment { object, expiry, .. } in salvaged.iter().flat_map(|it| &it.unknown) {
+            tracing::error!("any ID that may be in the lost snapshot object {object} gets `retry`");
+            sink.lose_ids(expiry.map(|it| it.last));
+        }
+        let partitions = view.placement.owners.len();
+        let restore = move || {
+            let mut lasting = vec![salvaged[0].hashes.as_chunks().0];
+            let mut expiring = vec![salvaged[1].hashes.as_chunks().0];
+            for (segment, bytes) in &lists {
+                let bytes = bytes.as_ref().map_err(Error::clone)?;
+                match segment.expiry {
+                    None => lasting.push(segment.decode_hashes(bytes)?),
+                    Some(_) => expiring.push(segment.decode_hashes(bytes)?),
+                }
+            }
+            sink.restore_old_ids(&lasting, partitions);
+            sink.restore_expiring_ids(&expiring);
+            Ok(sink)
+        };
+        self.spawner.run(restore).await
     }
 
     async fn load_entries<S: Sink>(
@@ -173,7 +207,8 @@ fn hashed_for<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &Segment> {
 }
 
 fn wanted_by<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &[Segment]> {
-    let wanted = stacks.iter().filter(|(kind, _)| !is_hashed::<S>(**kind));
+    let wanted =
+        stacks.iter().filter(|(kind, _)| !is_hashed::<S>(**kind) && **kind != kind::SPARE_IDS);
     wanted.map(|(_, stack)| stack.as_slice())
 }
 

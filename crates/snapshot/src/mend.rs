@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Secret, is_value_id_of, kind};
+use epochwright_engine::{Epoch, Secret, Selection, is_value_id_of, kind};
+use parking_lot::Mutex;
 
 use crate::fetch::Extent;
 use crate::manifest::{Contents, Manifest, StackId, Stacks};
@@ -24,8 +25,14 @@ use crate::segment::{Blocks, Segment, SegmentWriter};
 use crate::slice::pack;
 use crate::{Error, Snapshots, Tuning, Writer, parity};
 
-/// Says whether a reader needs the entry with this key.
-pub(crate) type Wanted<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
+/// What a reader needs of the large values.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wanted<'a> {
+    /// All of them, if there is none.
+    pub selection: Option<&'a Selection>,
+    /// Takes the keys of those that are lost, which are then no error.
+    pub lost: Option<&'a Mutex<BTreeSet<Vec<u8>>>>,
+}
 
 type Entries = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
@@ -99,7 +106,7 @@ impl<'a> Salvage<'a> {
         replacements.entry(top).and_modify(|it| it.entries.extend(tombstones));
         for (key, id) in ids {
             match newest.get(&key) {
-                None => return Err(damage),
+                None => self.give_up(key, &damage)?,
                 Some(&(at, block)) if at <= top => doubtful.push((block, at, key, id)),
                 Some(_) => {}
             }
@@ -109,20 +116,33 @@ impl<'a> Salvage<'a> {
         for batch in pack(doubtful, self.snapshots.tuning.merged_bytes(), |it| it.0.bytes) {
             let blocks = Vec::from_iter(batch.iter().map(|it| it.0));
             self.read_bytes.fetch_add(blocks.iter().map(|it| it.bytes).sum(), Relaxed);
-            let (fetched, damage) = (self.snapshots.fetch(&blocks).await?, damage.clone());
+            let fetched = self.snapshots.fetch(&blocks).await?;
             let keep_current = move || {
+                let mut lost = Vec::new();
                 for ((block, at, key, id), bytes) in batch.into_iter().zip(fetched) {
-                    let value = decode(block, &bytes)?.remove(&key).flatten();
-                    if !value.as_ref().is_some_and(|value| is_value_id_of(&id, value)) {
-                        return Err(damage);
+                    let value = decode(block, &bytes).map(|mut it| it.remove(&key).flatten());
+                    match value {
+                        Ok(Some(value)) if is_value_id_of(&id, &value) => {
+                            replacements
+                                .entry(at)
+                                .and_modify(|it| _ = it.entries.insert(key, Some(value)));
+                        }
+                        other => lost.push((key, other.err())),
                     }
-                    replacements.entry(at).and_modify(|it| _ = it.entries.insert(key, value));
                 }
-                Ok(replacements)
+                (replacements, lost)
             };
-            replacements = self.snapshots.spawner.run(keep_current).await?;
+            let lost;
+            (replacements, lost) = self.snapshots.spawner.run(keep_current).await;
+            for (key, error) in lost {
+                self.give_up(key, error.as_ref().unwrap_or(&damage))?;
+            }
         }
         Ok(replacements.into_values().collect())
+    }
+
+    fn give_up(&self, key: Vec<u8>, damage: &Error) -> Result<(), Error> {
+        self.wanted.lost.map(|lost| _ = lost.lock().insert(key)).ok_or_else(|| damage.clone())
     }
 
     /// The ID of each live value that is wanted, by the value's key.
@@ -143,12 +163,12 @@ impl<'a> Salvage<'a> {
                 ids = snapshots.spawner.run(add).await?;
             }
         }
-        ids.retain(|key, _| (self.wanted)(key));
+        ids.retain(|key, _| self.wanted.selection.is_none_or(|it| it.contains(key)));
         Ok(ids)
     }
 }
 
-fn decode(extent: Extent, bytes: &[u8]) -> Result<Entries, Error> {
+pub(crate) fn decode(extent: Extent, bytes: &[u8]) -> Result<Entries, Error> {
     let (blocks, mut entries) = (Blocks::open(extent, bytes)?, Entries::new());
     let mut reader = blocks.entries();
     while let Some((key, value)) = reader.next()? {
@@ -216,7 +236,7 @@ impl Writer {
     /// Frees every stack that can do without the `damaged` objects. Returns about how much it read.
     pub(crate) async fn mend(&self, damaged: &BTreeSet<ObjectName>) -> Result<u64, Error> {
         let (snapshots, secret) = (&self.snapshots, self.secret);
-        let salvage = Salvage::new(snapshots, damaged, &|_| true);
+        let salvage = Salvage::new(snapshots, damaged, Wanted::default());
         let hit = self.state.lock().manifest.stacks_in(damaged);
         for id in hit {
             let stacks = self.state.lock().manifest.partitions[&id.partition].clone();

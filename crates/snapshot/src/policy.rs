@@ -69,6 +69,8 @@ pub(crate) struct Policy {
     last_stored: (Epoch, u64),
     /// Segments are merged until they are clean through this epoch.
     pub purge_through: Epoch,
+    /// The objects on which a merge has failed, until the scrub finds them whole.
+    pub unreadable: BTreeSet<ObjectName>,
     garbage_counts: BTreeMap<PartitionId, GarbageCount>,
     checkpoints: u64,
     last_minor_at: u64,
@@ -84,6 +86,7 @@ impl Policy {
             epoch,
             last_stored: (0, 0),
             purge_through: 0,
+            unreadable: BTreeSet::new(),
             garbage_counts: BTreeMap::new(),
             checkpoints: 0,
             last_minor_at: 0,
@@ -102,6 +105,39 @@ impl Policy {
     /// The next job, if one is due. No other job of its kind is planned until
     /// [`release`](Self::release).
     pub(crate) fn plan(&mut self, manifest: &Manifest) -> Option<(CompactionKind, Vec<Task>)> {
+        self.unreadable.retain(|object| manifest.objects.contains_key(object));
+        let readable = (!self.unreadable.is_empty()).then(|| self.above_damage(manifest));
+        let Some(readable) = readable else { return self.plan_job(manifest) };
+        // Only replies can be purged without the bottom of their stack. Other merges would stay due.
+        let purge_through = self.purge_through;
+        if !manifest.stacks_in(&self.unreadable).iter().all(|id| kind::is_reply(id.kind)) {
+            self.purge_through = 0;
+        }
+        let job = self.plan_job(&readable);
+        self.purge_through = purge_through;
+        let (compaction_kind, mut tasks) = job?;
+        for task in &mut tasks {
+            if manifest.partitions[&task.stack.partition][&task.stack.kind][0] != task.inputs[0] {
+                task.bottom = false;
+                task.clean_through =
+                    task.inputs.iter().map(|it| it.clean_through).min().unwrap_or(0);
+            }
+        }
+        Some((compaction_kind, tasks))
+    }
+
+    /// The runs that are newer than every unreadable segment of their stack.
+    fn above_damage(&self, manifest: &Manifest) -> Manifest {
+        let mut readable = manifest.clone();
+        for stack in readable.partitions.values_mut().flat_map(BTreeMap::values_mut) {
+            if let Some(last) = stack.iter().rposition(|it| self.unreadable.contains(&it.object)) {
+                *stack = stack[last + 1..].iter().copied().skip_while(|it| it.continues).collect();
+            }
+        }
+        readable
+    }
+
+    fn plan_job(&mut self, manifest: &Manifest) -> Option<(CompactionKind, Vec<Task>)> {
         let mut free = [CompactionKind::Minor, CompactionKind::Major]
             .into_iter()
             .filter(|compaction_kind| !self.busy.contains_key(compaction_kind));

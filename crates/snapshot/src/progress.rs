@@ -31,8 +31,8 @@ impl LoadProgress {
     pub fn attempt(&self, snapshots: &Snapshots) -> Snapshots {
         let (inner, load, steps) = (snapshots.clone(), self.clone(), Arc::default());
         let attempt = Arc::new(Attempt { inner, load, steps });
-        let suspects = Arc::clone(&snapshots.suspects);
-        Snapshots { suspects, ..Snapshots::new(attempt.clone(), attempt, snapshots.tuning) }
+        let value_indexes = Default::default();
+        Snapshots { store: attempt.clone(), spawner: attempt, value_indexes, ..snapshots.clone() }
     }
 
     fn step(&self, steps: &AtomicU64) {

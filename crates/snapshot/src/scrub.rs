@@ -16,7 +16,6 @@ use epochwright_engine::{Epoch, kind};
 use crate::block::{Framing, length_of_block};
 use crate::fetch::{Extent, cover};
 use crate::name::ObjectName;
-use crate::segment::Segment;
 use crate::{Error, Part, Writer, parity};
 
 pub struct Scrub {
@@ -166,12 +165,8 @@ impl Scrub {
         let is_damaged =
             |it: Extent| self.damaged.get(&it.object).is_some_and(|all| all.contains(&it));
         let stacks = manifest.stacks_with(|it| is_damaged(it.whole()) || is_damaged(it.hashes()));
-        // A load reads no large values, and of replies only the hashes.
         let needed =
-            manifest.stacks().filter(|(id, _)| id.kind != kind::FIELD).find_map(|(id, stack)| {
-                let read = if kind::is_reply(id.kind) { Segment::hashes } else { Segment::whole };
-                stack.iter().find(|it| is_damaged(read(it))).map(|it| it.object.to_string())
-            });
+            stacks.iter().find(|it| kind::is_essential(it.kind)).map(|it| it.object.clone());
         let object = needed.as_ref().unwrap_or(&stacks.first()?.object);
         let detail = format!("the snapshot object {object} is damaged beyond repair");
         Some(Loss { detail, stops_recovery: needed.is_some(), stacks })
@@ -221,6 +216,7 @@ impl Scrub {
         if self.spans.is_empty() {
             self.damaged.remove(&object);
             self.unsound.remove(&object);
+            self.writer.state.lock().policy.unreadable.remove(&object);
             // An object without a salt is of a format that had no parity.
             self.parity = (snapshots.tuning.writes_parity && object.salt.0 != 0).then_some(object);
         }

@@ -3,14 +3,17 @@
 //! An entity's entries lie together in each segment, under its type and its key. So the indexes show
 //! which blocks to read, and exporting the seats does not read the wallets' profiles.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Partition, PartitionId, Selection, kind};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 
 use crate::detour::Detour;
 use crate::manifest::Manifest;
+use crate::mend::Wanted;
 use crate::segment::{IndexedBlock, Segment};
 use crate::slice::{Piece, Slice, pack};
 use crate::{Error, Snapshots};
@@ -52,6 +55,27 @@ impl CheckpointReader {
         ids: &[PartitionId],
         selection: &Selection,
     ) -> Result<Vec<Partition>, Error> {
+        self.load_around_damage(ids, selection, None).await
+    }
+
+    /// The same, but an entity that has lost a large value is left out. It also returns their keys.
+    pub async fn load_surviving(
+        &self,
+        ids: &[PartitionId],
+        selection: &Selection,
+    ) -> Result<(Vec<Partition>, Vec<String>), Error> {
+        let lost = Mutex::default();
+        let partitions = self.load_around_damage(ids, selection, Some(&lost)).await?;
+        let selection = selection.clone().except(&lost.into_inner());
+        Ok((partitions, selection.exceptions(&self.view.secret).collect()))
+    }
+
+    async fn load_around_damage(
+        &self,
+        ids: &[PartitionId],
+        selection: &Selection,
+        lost: Option<&Mutex<BTreeSet<Vec<u8>>>>,
+    ) -> Result<Vec<Partition>, Error> {
         let mut error = match self.load_selected(ids, selection).await {
             Err(error) if !error.is_transient() => error,
             loaded => return loaded,
@@ -64,10 +88,12 @@ impl CheckpointReader {
         }
         let mut detour = Detour::new(&self.snapshots, &self.view, manifest);
         loop {
-            detour.avoid(error, &|key| selection.contains(key)).await?;
+            detour.avoid(error, Wanted { selection: Some(selection), lost }).await?;
+            let rest =
+                selection.clone().except(&lost.map(|it| it.lock().clone()).unwrap_or_default());
             let (snapshots, manifest) = (detour.snapshots.clone(), detour.manifest.clone());
             let mended = Self { snapshots, view: self.view.clone(), manifest };
-            match mended.load_selected(ids, selection).await {
+            match mended.load_selected(ids, &rest).await {
                 Err(next) => error = next,
                 loaded => return loaded,
             }

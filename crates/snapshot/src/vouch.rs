@@ -63,7 +63,7 @@ impl Snapshots {
 
         let is_gone = |segment: &Segment| gone.contains(&segment.object);
         let stacks = Vec::from_iter(manifests.values().flat_map(|it| it.stacks_with(is_gone)));
-        let Some(first) = stacks.iter().min_by_key(|it| it.kind == kind::FIELD) else {
+        let Some(first) = stacks.iter().min_by_key(|it| !kind::is_essential(it.kind)) else {
             return Ok(None);
         };
         let detail = format!(
@@ -71,7 +71,7 @@ impl Snapshots {
             first.object,
             gone.len() - 1
         );
-        Ok(Some(Loss { detail, stops_recovery: first.kind != kind::FIELD, stacks }))
+        Ok(Some(Loss { detail, stops_recovery: kind::is_essential(first.kind), stacks }))
     }
 
     async fn if_gone(&self, name: ObjectName, bytes: u64) -> Result<Option<ObjectName>, Error> {

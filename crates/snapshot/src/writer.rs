@@ -8,6 +8,7 @@ use epochwright_cluster::{Checkpoint, View, ViewNumber};
 use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex, kind};
 use parking_lot::Mutex;
 
+use crate::lost_ids::spare_ids;
 use crate::manifest::{Contents, Manifest, StackId, Stacks, incarnation};
 use crate::name::{ObjectName, Origin, Salt};
 use crate::policy::Policy;
@@ -167,7 +168,14 @@ impl Writer {
             changes.by_kind().map(|(kind, some)| ((kind, *partition), some))
         });
         for ((kind, partition), some) in BTreeMap::from_iter(stacks) {
-            some.for_each_sorted(|key, value| object.push((key, value)));
+            some.for_each_sorted(|key, value| match (key, value) {
+                (&[kind::SPARE_IDS, kind], Some(ids)) => {
+                    let stack =
+                        self.state.lock().manifest.partitions[&partition].get(&kind).cloned();
+                    object.push((key, Some(&spare_ids(&stack.unwrap_or_default(), ids))));
+                }
+                _ => object.push((key, value)),
+            });
             object.end_segment(StackId { partition, kind });
         }
         let (mut object, segments) = object.finish();

@@ -140,6 +140,7 @@ impl Requests {
         let maybe_answered = partition.may_have_answered(hash, id);
         // A lookup can outlast its reason, since the partition's old IDs may all expire meanwhile.
         let maybe_old = maybe_answered && partition.old_ids() > 0
+            || partition.may_have_lost(id)
             || options.lookups.is_running(id)
             || hash.checked_rem(options.mistake_one_in) == Some(0);
         if maybe_answered && let Some(reply) = partition.reply(hash, id) {

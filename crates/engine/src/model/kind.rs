@@ -7,6 +7,9 @@ pub const ENTITY: u8 = b'e';
 pub const FIELD: u8 = b'f';
 /// Followed by an entity's key and a field's ID. The value is that large field's length and hash.
 pub const VALUE_ID: u8 = b'h';
+/// Followed by a kind of reply. The value is a byte that says whether the partition knew all its IDs of that
+/// kind, and their hashes. It is written only after the store has lost replies that memory lacks.
+pub const SPARE_IDS: u8 = b'i';
 /// Followed by an entity's key with its length, a field's ID and a key of that sorted map. The value is
 /// that entry's.
 pub const ENTRY: u8 = b'm';
@@ -24,4 +27,10 @@ pub const EXPIRING: u8 = b'u';
 /// Whether entries of this kind are replies, of which a load reads only the hashes of the IDs.
 pub fn is_reply(kind: u8) -> bool {
     matches!(kind, REPLY | EXPIRING)
+}
+
+/// Whether a partition cannot be loaded once entries of this kind are lost. Other losses fail only the
+/// requests that need them.
+pub fn is_essential(kind: u8) -> bool {
+    !matches!(kind, FIELD | SPARE_IDS | REPLY | EXPIRING)
 }

@@ -22,6 +22,7 @@ pub struct Selection {
     prefix: Vec<u8>,
     /// Those stored keys, unless all that have the prefix are meant.
     keys: Option<BTreeSet<Vec<u8>>>,
+    exceptions: BTreeSet<Vec<u8>>,
     has_values: bool,
 }
 
@@ -32,6 +33,18 @@ impl Selection {
         Self { has_values: false, ..self }
     }
 
+    /// The same without the entities to which these snapshot entries belong.
+    #[must_use]
+    pub fn except(mut self, entries: &BTreeSet<Vec<u8>>) -> Self {
+        self.exceptions.extend(entries.iter().filter_map(|key| entity_of(key)).map(Vec::from));
+        self
+    }
+
+    /// The keys of those entities.
+    pub fn exceptions(&self, secret: &Secret) -> impl Iterator<Item = String> {
+        self.exceptions.iter().map(|key| EntityKey::from_bytes(secret, key).name().to_owned())
+    }
+
     /// The kinds of snapshot entries that it needs.
     pub fn kinds(&self) -> [u8; 3] {
         [ENTITY, if self.has_values { FIELD } else { VALUE_ID }, ENTRY]
@@ -39,7 +52,9 @@ impl Selection {
 
     /// Takes the key of a snapshot entry.
     pub fn contains(&self, key: &[u8]) -> bool {
-        entity_of(key).is_some_and(|entity| match &self.keys {
+        entity_of(key).filter(|it| !self.exceptions.contains(*it)).is_some_and(|entity| match &self
+            .keys
+        {
             Some(keys) => keys.contains(entity),
             None => entity.starts_with(&self.prefix),
         })
@@ -98,7 +113,12 @@ impl Exporter {
 
     /// The entities whose keys begin with `prefix`.
     pub fn select(&self, prefix: &str) -> Selection {
-        Selection { prefix: self.stored_key(prefix), keys: None, has_values: true }
+        Selection {
+            prefix: self.stored_key(prefix),
+            keys: None,
+            exceptions: BTreeSet::new(),
+            has_values: true,
+        }
     }
 
     pub fn select_keys<'a>(&self, keys: impl IntoIterator<Item = &'a str>) -> Selection {
@@ -107,7 +127,7 @@ impl Exporter {
         let common =
             prefix.iter().zip(keys.last().into_iter().flatten()).take_while(|(a, b)| a == b);
         prefix.truncate(common.count());
-        Selection { prefix, keys: Some(keys), has_values: true }
+        Selection { prefix, keys: Some(keys), exceptions: BTreeSet::new(), has_values: true }
     }
 
     pub fn partition_of(&self, key: &str, secret: &Secret, placement: &Placement) -> PartitionId {

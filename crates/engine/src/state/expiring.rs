@@ -34,6 +34,10 @@ impl ExpiringIds {
         self.keys.len() + self.collisions.len()
     }
 
+    pub(super) fn hashes(&self) -> impl Iterator<Item = ExpiringHash> {
+        self.keys.iter().map(|key| key.to_le_bytes())
+    }
+
     pub(super) fn may_contain(&self, key: u64) -> bool {
         self.keys.contains(&key)
     }

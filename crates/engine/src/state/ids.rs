@@ -115,6 +115,16 @@ impl Ids {
         self.count
     }
 
+    /// For each ID, a hash that has the same place in a table of this size.
+    pub(super) fn hashes(&self) -> impl Iterator<Item = IdHash> {
+        self.headers.iter().enumerate().flat_map(|(bucket, header)| {
+            let (block, [d, e]) =
+                (&self.blocks[bucket / BLOCK_BUCKETS], (bucket as u16).to_le_bytes());
+            let newest = header.newest.into_iter().filter(|held| *held != VACANT);
+            header.sorted().map(|at| block[at]).chain(newest).map(move |[a, b, c]| [a, b, c, d, e])
+        })
+    }
+
     pub(super) fn may_contain(&self, hash: IdHash) -> bool {
         self.bucket(hash).is_some_and(|(header, block, wanted)| {
             header.newest.contains(&wanted) || find(block, header.sorted(), wanted).is_some()

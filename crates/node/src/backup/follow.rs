@@ -139,6 +139,9 @@ impl Follower {
             };
             match take(cluster, if is_first { &first } else { &later }, &backups, trust).await {
                 Ok((backup, new_bytes)) => {
+                    if let Err(loss) = super::ensure_whole(&backup) {
+                        self.report("the store is damaged", &loss);
+                    }
                     let lag = self.metrics.lag();
                     *self.metrics.covered.lock() = began;
                     self.metrics.finished.inc();

@@ -138,9 +138,21 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
                 pruned.context("the backup is complete, but old ones cannot be removed")?;
             eprintln!("Removed {backups} old backups, and {}.", megabytes(bytes));
         }
+        ensure_whole(&backup)?;
         print_position(&backup);
         Ok(())
     })
+}
+
+fn ensure_whole(backup: &Backup) -> anyhow::Result<()> {
+    let (lost, number) = (backup.lost_objects(), backup.name.number);
+    ensure!(
+        lost.is_empty(),
+        "backup {number} lacks large values or replies, because these snapshot objects were missing or \
+         unusable: {}. It has everything else, and `restore --backup {number}` restores that",
+        lost.join(", ")
+    );
+    Ok(())
 }
 
 /// The cluster's store, with reads limited to `max_rate` MB a second unless that is 0.
@@ -160,6 +172,7 @@ async fn take(
 ) -> anyhow::Result<(Backup, u64)> {
     let newest = if let Trust::Previous(_) = trust { None } else { backups.newest().await? };
     let mut attempts = 0;
+    let mut accepts_loss = matches!(trust, Trust::Previous(it) if !it.lost_objects().is_empty());
     loop {
         let Some((Pinned { checkpoint, lease, .. }, point)) = pin(cluster).await? else {
             eprintln!("A pause has hidden the checkpoint's time, so a newer one is taken.");
@@ -170,7 +183,9 @@ async fn take(
         }
         let taking = async {
             newest.map_or(Ok(()), |newest| newest.check_precedes(&point))?;
-            backups.take_trusting(trust, source, &checkpoint, point, rand::random()).await
+            backups
+                .take_accepting(accepts_loss, trust, source, &checkpoint, point, rand::random())
+                .await
         };
         let taken = with_progress(backups, taking).await;
         lease.release().await;
@@ -180,6 +195,11 @@ async fn take(
                 if attempts < TUNING.backup.attempts =>
             {
                 eprintln!("{object} has left the store, so a newer checkpoint is taken.");
+            }
+            Err(BackupError::Store(Error::Missing { .. } | Error::Corrupt { .. }))
+                if !accepts_loss =>
+            {
+                accepts_loss = true;
             }
             taken => return Ok(taken?),
         }
@@ -228,6 +248,7 @@ async fn verify(source: &Source) -> anyhow::Result<()> {
     let (backups, backup) = source.open().await?;
     let verified = with_progress(&backups, backups.verify(&backup)).await;
     verified.with_context(|| format!("in {}", source.from))?;
+    ensure_whole(&backup)?;
     eprintln!("Verified {}.", describe(&backup));
     print_position(&backup);
     Ok(())

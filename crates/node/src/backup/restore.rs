@@ -47,6 +47,10 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     let Args { source, dir, log, store, credentials } = args;
     block_on(async {
         let ((backups, backup), began) = (source.open().await?, Instant::now());
+        match super::ensure_whole(&backup) {
+            Err(loss) if source.backup.is_some() => eprintln!("Note that {loss}."),
+            whole => whole?,
+        }
         eprintln!("Restoring {}.", describe(&backup));
         let next_step = if let Some((log, store)) = log.zip(store) {
             into_log_and_store(&backups, &backup, &Addresses { log, store, credentials }).await?;

@@ -18,6 +18,7 @@ use epochwright_engine::{Application, Exporter, Partition, PartitionId, SchemaCh
 use epochwright_snapshot::{Error, Snapshots};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use crate::remote::{ClusterArgs, Pinned, position_line, with_retries};
@@ -80,6 +81,7 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
         let version = pinned.control.last_cut().map(|cut| cut.application);
         let is_foreign = version != Some(version_hash(application.version()));
         let written = async {
+            let mut lost = Vec::new();
             for (index, (entity, exporter)) in args.entity.iter().zip(exporters).enumerate() {
                 let check = is_foreign.then(|| {
                     SchemaCheck::for_export(
@@ -96,7 +98,19 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
                     Some((_, lines)) => lines,
                     None => &mut output.writer,
                 };
-                Arc::new(export).write(&snapshots, &pinned, &args.prefix, out).await?;
+                let keys = Arc::new(export).write(&snapshots, &pinned, &args.prefix, out).await?;
+                lost.extend(
+                    keys.into_iter().map(|(key, damage)| (format!("{entity}/{key}"), damage)),
+                );
+            }
+            lost.iter().for_each(|(entity, _)| {
+                eprintln!("{entity} is left out, since a large value is lost.")
+            });
+            if let Some((_, damage)) = lost.first() {
+                return Err(explain(damage.clone()).context(format!(
+                    "{} entities cannot be read; an export to standard output has all the others",
+                    lost.len()
+                )));
             }
             anyhow::Ok(())
         };
@@ -122,22 +136,31 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
 }
 
 impl Export {
+    /// Returns the keys of the entities that have lost a large value, each with the damage.
     async fn write(
         self: Arc<Self>,
         snapshots: &Snapshots,
         pinned: &Pinned,
         prefix: &str,
         out: &mut dyn Write,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<(String, Error)>> {
         let reader =
             with_retries(|| snapshots.reader(&pinned.checkpoint)).await.map_err(explain)?;
         let selection = self.exporter.select(prefix);
         let groups = reader.groups(&selection, 0);
         let largest = groups.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
         let parallel = (TUNING.remote.export_bytes / largest.max(1)).max(1) as usize;
+        let lost = Mutex::new(Vec::new());
         let encode = async |ids: Vec<PartitionId>| {
-            let partitions =
-                with_retries(|| reader.load(&ids, &selection)).await.map_err(explain)?;
+            let partitions = match with_retries(|| reader.load(&ids, &selection)).await {
+                Err(damage) if !damage.is_transient() => {
+                    let surviving = with_retries(|| reader.load_surviving(&ids, &selection));
+                    let (partitions, keys) = surviving.await.map_err(explain)?;
+                    lost.lock().extend(keys.into_iter().map(|key| (key, damage.clone())));
+                    partitions
+                }
+                loaded => loaded.map_err(explain)?,
+            };
             let encodings = partitions.into_iter().map(|partition| {
                 let export = Arc::clone(&self);
                 spawn_blocking(move || export.encode(&partition))
@@ -159,7 +182,7 @@ impl Export {
             }
         }
         eprintln!("Exported {entities} entities in {:.1?}.", began.elapsed());
-        Ok(())
+        Ok(std::mem::take(&mut *lost.lock()))
     }
 
     /// Returns the number of entities, and their lines.

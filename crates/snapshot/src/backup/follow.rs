@@ -51,8 +51,7 @@ impl Backups {
         source: &Snapshots,
         backup: &Backup,
     ) -> Result<Option<u64>, BackupError> {
-        let new =
-            backup.objects().filter(|(name, it)| previous.manifest.objects.get(name) != Some(it));
+        let new = backup.objects().filter(|(name, it)| previous.contents(name) != Some(*it));
         let is_any_there = stream::iter(new.clone())
             .map(async |(object, contents)| self.has(&stored_name(object, contents)).await)
             .buffer_unordered(self.tuning.parallel_requests)

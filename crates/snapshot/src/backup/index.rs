@@ -5,6 +5,7 @@
 //! ```
 //!
 //! The restore point is a string of bytes in the control log's encoding. In format 1 it was postcard too.
+//! Only an index with [remains](super::remains) has format 3, in which they follow the manifest.
 
 use std::fmt;
 
@@ -15,12 +16,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::remains::Remains;
 use super::{BackupError, Backups, Sizes};
 use crate::manifest::{self, Contents, Manifest};
 use crate::name::ObjectName;
 use crate::{Error, Part};
 
 const FORMATS: [u8; 2] = [manifest::FORMAT, 2];
+const WITH_REMAINS: [u8; 2] = [manifest::FORMAT, 3];
 const RECEIPT: &str = "finished-";
 const MAGIC: [u8; 4] = *b"EWBK";
 
@@ -114,6 +117,7 @@ pub struct Backup {
     pub point: RestorePoint,
     /// Of all partitions.
     pub(super) manifest: Manifest,
+    pub(super) remains: Remains,
 }
 
 impl Backup {
@@ -123,11 +127,21 @@ impl Backup {
     }
 
     pub(super) fn objects(&self) -> impl Iterator<Item = (ObjectName, Contents)> + Clone {
-        self.manifest.objects.iter().map(|(object, contents)| (*object, *contents))
+        self.manifest.objects.keys().filter_map(|object| Some((*object, self.contents(object)?)))
+    }
+
+    pub(super) fn contents(&self, object: &ObjectName) -> Option<Contents> {
+        match self.remains.get(object) {
+            Some(left) => (left.bytes > 0).then_some(*left),
+            None => self.manifest.objects.get(object).copied(),
+        }
     }
 
     pub(super) fn encode(&self) -> Bytes {
-        encode(&(self.point.encode(), &self.manifest))
+        match self.remains.is_empty() {
+            true => encode(&(self.point.encode(), &self.manifest)),
+            false => encode_as(WITH_REMAINS, &(self.point.encode(), &self.manifest, &self.remains)),
+        }
     }
 
     pub(super) fn check_sizes(&self, sizes: &Sizes) -> Result<(), BackupError> {
@@ -154,15 +168,25 @@ impl Backups {
             Some(&bytes) => self.store.get(&file, Part::Last(bytes.max(1))).await,
             None => Err(Error::Missing { object: file.clone() }),
         };
-        let decoded = bytes.and_then(|bytes| decode_with_point(&file, &bytes));
-        let (point, manifest) = decoded.map_err(|error| BackupError::reading(name, error))?;
-        Ok(Backup { name, point, manifest })
+        let decoded = bytes.and_then(|bytes| match open(&file, &bytes)?.0 == WITH_REMAINS[1] {
+            true => decode_with_point(&file, &bytes),
+            false => {
+                decode_with_point(&file, &bytes).map(|(point, it)| (point, (it, Remains::new())))
+            }
+        });
+        let (point, (manifest, remains)) =
+            decoded.map_err(|error| BackupError::reading(name, error))?;
+        Ok(Backup { name, point, manifest, remains })
     }
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Bytes {
+    encode_as(FORMATS, value)
+}
+
+fn encode_as(formats: [u8; 2], value: &impl Serialize) -> Bytes {
     let body = postcard::to_stdvec(value).expect("a vector takes any write");
-    [&body[..], &xxh3_64(&body).to_le_bytes(), &FORMATS, &MAGIC].concat().into()
+    [&body[..], &xxh3_64(&body).to_le_bytes(), &formats, &MAGIC].concat().into()
 }
 
 pub(super) fn decode<T: DeserializeOwned>(file: &str, bytes: &[u8]) -> Result<T, Error> {
@@ -199,10 +223,11 @@ fn open<'a>(file: &str, bytes: &'a [u8]) -> Result<(u8, &'a [u8]), Error> {
     };
     let ((body, checksum), formats) =
         split().ok_or_else(|| Error::corrupt(file, "it has no footer"))?;
-    if !(1..=FORMATS[1]).contains(&formats[1])
+    if !(1..=WITH_REMAINS[1]).contains(&formats[1])
         || !(manifest::OLDEST_FORMAT..=FORMATS[0]).contains(&formats[0])
     {
-        let problem = format!("it has formats {formats:?}, and this version reads {FORMATS:?}");
+        let problem =
+            format!("it has formats {formats:?}, and this version reads {WITH_REMAINS:?}");
         return Err(Error::corrupt(file, problem));
     }
     if xxh3_64(body) != u64::from_le_bytes(*checksum) {

@@ -29,6 +29,7 @@ mod error;
 mod follow;
 mod index;
 mod prune;
+mod remains;
 mod restore;
 mod take;
 mod until;

@@ -80,7 +80,12 @@ impl Backups {
             }
         }
         let is_old = |name: &BackupName| name < if name.is_complete { oldest_kept } else { newest };
-        let old = Vec::from_iter(names.iter().filter(|name| is_old(name)));
+        let mut old = Vec::from_iter(names.iter().filter(|name| is_old(name)));
+        let whole = match last.remains.is_empty() {
+            true => None,
+            false => self.last_without_loss(&old, &before).await?,
+        };
+        old.retain(|name| whole.as_ref().is_none_or(|it| it.name != **name));
         for name in &old {
             self.delete(&name.partial().to_string()).await?;
             if name.is_complete {
@@ -112,13 +117,31 @@ impl Backups {
         Ok(Pruned { backups: old.len(), bytes: unused.values().sum() })
     }
 
+    /// It may have what the store has lost since, so it stays until a newer backup lacks nothing.
+    async fn last_without_loss(
+        &self,
+        names: &[&BackupName],
+        sizes: &Sizes,
+    ) -> Result<Option<Backup>, BackupError> {
+        for name in names.iter().rev().filter(|name| name.is_complete) {
+            let backup = self.read_if_intact(**name, sizes).await?;
+            if backup.as_ref().is_some_and(|it| it.remains.is_empty()) {
+                return Ok(backup);
+            }
+        }
+        Ok(None)
+    }
+
     /// Takes the objects of every backup, complete or not, out of `files`.
     async fn spare_what_is_used(&self, files: &mut Sizes) -> Result<(), BackupError> {
         let sizes = self.sizes_listed_twice().await?;
         let (names, mut used) = (backup_names(&sizes), BTreeSet::new());
         let mut uses = std::mem::take(&mut *self.uses.lock());
-        // Backups are removed oldest first, so a file has no user left once its last one has gone.
+        // If backups are removed oldest first, a file has no user left once its last one has gone.
         let remains = |name: &BackupName| names.first().is_some_and(|oldest| name >= oldest);
+        if uses.read.iter().any(|name| remains(name) && names.binary_search(name).is_err()) {
+            uses = Uses::default();
+        }
         uses.read.retain(remains);
         uses.last_user.retain(|_, name| remains(name));
         for &name in &names {

@@ -64,6 +64,9 @@ impl Backups {
             let read =
                 self.read_object(&*self.store, &stored_name(object, contents), contents).await;
             let bytes = read.map_err(|error| BackupError::reading(backup.name, error))?;
+            if backup.remains.contains_key(&object) {
+                return Ok(target.store.put(&object.to_string(), bytes).await?);
+            }
             let tuning = target.tuning;
             let protect = move || parity::protect(object, bytes.into(), contents.bytes, &tuning);
             let bytes = self.spawner.run(protect).await;

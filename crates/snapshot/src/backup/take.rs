@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use super::follow::{FOLLOWED, Trust, mark};
 use super::index::stored_name;
+use super::remains::Remains;
 use super::{Backup, BackupError, BackupName, Backups, backup_names, error};
 use crate::detour::Detour;
 use crate::manifest::Contents;
@@ -29,6 +30,19 @@ impl Backups {
     /// The same for a [follower](super::follow), which cannot read every file each time.
     pub async fn take_trusting(
         &self,
+        trust: Trust<'_>,
+        source: &Snapshots,
+        checkpoint: &Checkpoint,
+        point: RestorePoint,
+        nonce: u32,
+    ) -> Result<(Backup, u64), BackupError> {
+        self.take_accepting(false, trust, source, checkpoint, point, nonce).await
+    }
+
+    /// With `accepts_loss`, it does not fail for lost large values or replies: see [`Backup::lost_objects`].
+    pub async fn take_accepting(
+        &self,
+        accepts_loss: bool,
         mut trust: Trust<'_>,
         source: &Snapshots,
         checkpoint: &Checkpoint,
@@ -53,11 +67,25 @@ impl Backups {
         manifest.partitions.values_mut().for_each(|stacks| drop(stacks.remove(&kind::DEFERRED)));
         manifest.forget_unused_objects();
         let mut detour = Detour::new(source, &checkpoint.view, manifest);
+        let mut remains = Remains::new();
         loop {
             let (point, manifest) = (point.clone(), detour.manifest.clone());
-            let backup = Backup { name: partial.completed(), point, manifest };
+            let backup =
+                Backup { name: partial.completed(), point, manifest, remains: remains.clone() };
             match self.store_backup(&detour.snapshots, &backup, trust).await {
-                Err(BackupError::Store(error)) => detour.avoid(error, &|_| true).await?,
+                Err(BackupError::Store(error)) => {
+                    let mut around = detour.clone();
+                    match around.avoid(error.clone(), Default::default()).await {
+                        Ok(()) => detour = around,
+                        Err(loss) if loss.is_transient() || !accepts_loss => {
+                            return Err(loss.into());
+                        }
+                        Err(_) => {
+                            self.keep_remains(source, &detour.manifest, error, &mut remains).await?
+                        }
+                    }
+                    remains.retain(|object, _| detour.manifest.objects.contains_key(object));
+                }
                 stored => return stored.map(|new_bytes| (backup, new_bytes)),
             }
             self.delete(&partial.to_string()).await?;

@@ -493,6 +493,34 @@ fn a_lost_object_is_not_needed_once_its_values_are_overwritten_or_deleted() {
     assert!(cluster.load_newest().unwrap() == cluster.state);
 }
 
+#[test]
+fn a_backup_has_what_is_left_of_a_lost_object_and_replaces_no_whole_one() {
+    let (mut cluster, place) = (cluster_with(1, 0), Place::default());
+    place.take(&cluster).unwrap();
+    let first = cluster.state.clone();
+    cluster.write(0, b"rlost".into(), Some(vec![1; 300]));
+    cluster.checkpoint();
+    let lost = "v000001-w000-e000000000002.checkpoint";
+    let sound = block_on(cluster.store.get(lost, Part::Last(u64::MAX))).unwrap();
+    block_on(cluster.store.objects.put(lost, sound.slice(..9))).unwrap();
+    let backups = place.backups();
+    for round in 0..3 {
+        cluster.write(0, b"elater".into(), Some(vec![round]));
+        cluster.checkpoint();
+        let (source, last) = (&cluster.snapshots, cluster.announced.last().unwrap());
+        let taking = backups.take_accepting(true, Trust::Nothing, source, last, point(last), 0);
+        assert_eq!(block_on(taking).unwrap().0.lost_objects(), [lost]);
+        block_on(backups.prune(NonZeroUsize::MIN)).unwrap();
+    }
+    assert_eq!(block_on(backups.list()).unwrap().len(), 2);
+    assert!(place.restore(Some(1)).unwrap() == first);
+
+    let target = Place::default();
+    assert!(place.restore_into(None, &target).unwrap_err().to_string().contains(lost));
+    block_on(target.0.objects.put(lost, sound)).unwrap();
+    assert!(place.restore_into(None, &target).unwrap() == cluster.state);
+}
+
 /// The time jumps from 300 to 1000, and a restore takes it back. The last backup is of `end`.
 fn place_with_an_undone_jump(end: u64) -> Place {
     let (mut cluster, place) = (cluster_with(1, 0), Place::default());

@@ -132,13 +132,16 @@ fn a_scrub_reports_all_that_would_stop_a_load_until_it_is_put_back() {
             break;
         }
         let loss = scrub.loss().unwrap();
+        let (snapshots, last) = (cluster.snapshots.recovering(), cluster.announced.last().unwrap());
+        let loaded =
+            block_on(snapshots.load_without_values::<epochwright_engine::Partition>(last, &[0]));
+        assert!(loaded.is_ok() || loss.stops_recovery, "byte {at}");
         verdicts.push((Vec::from_iter(loss.stacks.iter().map(|it| it.kind)), loss.stops_recovery));
         damage(&cluster.store.objects, FIRST, &sound, []);
         assert!(!round(&mut scrub) && scrub.loss().is_none());
     }
     verdicts.dedup();
-    // Last come the hashes of the replies' IDs.
-    let expected = [(kind::ENTITY, true), (kind::REPLY, false), (kind::REPLY, true)];
+    let expected = [(kind::ENTITY, true), (kind::REPLY, false)];
     assert_eq!(verdicts, expected.map(|(kind, stops)| (vec![kind], stops)));
 }
 

@@ -1,7 +1,7 @@
 //! Old replies stay in the store, and are found there.
 
 use epochwright_engine::{Partition, Placement, ReplyLookup, Reservation};
-use epochwright_snapshot::{ObjectStore, Tuning};
+use epochwright_snapshot::{ObjectStore, Part, Snapshots, Tuning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -102,17 +102,43 @@ fn a_lost_object_costs_only_its_own_replies() {
     }
 }
 
-/// A known issue: see journal/bugs/L33.md.
 #[test]
-#[should_panic(expected = "the partition cannot be loaded")]
 fn a_lost_object_of_replies_does_not_stop_a_recovery() {
     let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
     for n in 0..3 {
         cluster.write(0, [b"r", &id(n)[..]].concat(), Some(reply(n)));
         cluster.checkpoint();
     }
-    let load = || cluster.snapshots.load::<Partition>(&cluster.announced[2], &[0]);
-    retry(load).unwrap();
-    retry(|| cluster.store.delete("v000001-w000-e000000000002.checkpoint")).unwrap();
-    assert!(retry(load).is_ok(), "the partition cannot be loaded");
+    let load = |from: &Snapshots| retry(|| from.load::<Partition>(&cluster.announced[2], &[0]));
+    let name = "v000001-w000-e000000000002.checkpoint";
+    let sound = retry(|| cluster.store.get(name, Part::Last(u64::MAX))).unwrap();
+    let parity = sound.windows(8).position(|it| it == b"EWPARITY").unwrap();
+    retry(|| cluster.store.objects.put(name, sound.slice(..parity - 1))).unwrap();
+    assert_eq!(load(&cluster.snapshots).unwrap()[0].old_ids(), 3, "only its hashes are cut off");
+
+    retry(|| cluster.store.delete(name)).unwrap();
+    assert!(load(&cluster.snapshots).is_err(), "a standby may just have fallen behind");
+    assert_eq!(load(&cluster.snapshots.recovering()).unwrap()[0].old_ids(), 2);
+}
+
+#[test]
+fn merges_go_on_above_a_lost_object() {
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    let (name, mut sound) = ("v000001-w000-e000000000002.checkpoint", bytes::Bytes::new());
+    for n in 0..200 {
+        cluster.write(0, [b"r", &id(n)[..]].concat(), Some(reply(n)));
+        cluster.write_large(&[n.min(2) as u8], Some(reply(n).repeat(4)));
+        if n == 3 {
+            cluster.write_large(&[0], None);
+            sound = retry(|| cluster.store.get(name, Part::Last(u64::MAX))).unwrap();
+            retry(|| cluster.store.delete(name)).unwrap();
+        }
+        cluster.checkpoint();
+        cluster.compact_what_is_readable();
+        cluster.clean();
+    }
+    let objects = retry(|| cluster.store.list()).unwrap().len();
+    assert!(objects < 40, "{objects} objects");
+    retry(|| cluster.store.put(name, sound.clone())).unwrap();
+    assert!(cluster.load_newest().unwrap() == cluster.state);
 }

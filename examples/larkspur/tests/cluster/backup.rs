@@ -305,3 +305,50 @@ fn a_follower_finds_its_cluster_after_a_restart_on_other_ports() {
     follower.wait().unwrap();
     assert!(goes_on);
 }
+
+#[test]
+fn later_commits_reach_exports_and_backups_while_a_value_is_lost() {
+    let (dir, mut cluster) = start(&["--workers", "1", "--partitions", "1", "--no-restart"]);
+    let (client, site) = (Client::of(&cluster, 0), text(dir.path()));
+    let profile = |name: &str| format!(r#"{{"profile": "{}"}}"#, name.repeat(1000));
+    client.commit("ada", "wallet/ada/set_profile", &profile("ada"));
+    client.commit("bo", "wallet/bo/set_profile", &profile("bo"));
+    run(&["export", "--dir", &site, "--entity", "seat"]);
+    cluster.kill("worker-0").unwrap();
+    for path in fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path()) {
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(9).position(|it| it == b"adaadaada") {
+            bytes[at] ^= 1;
+            epochwright_infra::spoil_parity(&mut bytes);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    cluster.revive("worker-0").unwrap();
+    client.commit("cy", "wallet/cy/set_profile", &profile("cy"));
+
+    let export =
+        spawn(&["export", "--dir", &site, "--entity", "wallet"]).wait_with_output().unwrap();
+    let [lines, said] = [export.stdout, export.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(!export.status.success() && said.contains("wallet/ada is left out"), "{said}");
+    let profiles =
+        lines.lines().map(|it| it.parse::<Value>().unwrap()["fields"]["profile"].clone());
+    assert!(profiles.eq(["bo", "cy"].map(|it| it.repeat(1000))));
+
+    let away = tempfile::tempdir().unwrap();
+    let [place, copy] = ["backups", "copy"].map(|it| text(&away.path().join(it)));
+    assert_refused(&["backup", "--dir", &site, "--to", &place], "It has everything else");
+    let restore = ["restore", "--from", &place, "--dir", &copy];
+    let refusal = String::from_utf8(spawn(&restore).wait_with_output().unwrap().stderr).unwrap();
+    let (number, _) = refusal.split_once("restore --backup ").unwrap().1.split_once('`').unwrap();
+    run(&[&restore[..], &["--backup", number]].concat());
+    let restored = Cluster::start(*LARKSPUR, Path::new(&copy), &["--workers", "1"]).unwrap();
+    let client = Client::of(&restored, 0);
+    for name in ["bo", "cy"] {
+        let read = client.commit(&format!("read-{name}"), &format!("wallet/{name}/profile"), "");
+        assert_eq!(read["profile"], name.repeat(1000));
+    }
+    assert_eq!(
+        client.call_once("read", "wallet/ada/profile", "").unwrap().body["outcome"],
+        "retry"
+    );
+}

@@ -27,7 +27,7 @@ pub(crate) type Stack = (PartitionId, u8);
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Loss {
     pub detail: String,
-    /// It is false if a load needs none of it, as with large values. Those fail only the calls that read them.
+    /// It is false if a load needs none of it, as with large values and replies. Those fail only the calls that need them.
     pub stops_recovery: bool,
     /// The stacks that lack a segment. It is empty if a manifest is gone.
     pub stacks: Vec<LostStack>,
@@ -216,7 +216,9 @@ impl StoreWatch {
                 tracing::info!(checkpoint, "the store has a whole checkpoint again");
             }
             if is_news {
-                tracing::error!("large values are lost, unless memory still has them: {detail}");
+                tracing::error!(
+                    "large values or old replies are lost, unless memory still has them: {detail}"
+                );
             }
         }
         self.reported = Some(detail);

@@ -12,7 +12,9 @@ use itertools::Itertools;
 use super::{EntryKey, Partition, field_key};
 use crate::model::expiry;
 use crate::model::key::EntityKey;
-use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
+use crate::model::kind::{
+    DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, SPARE_IDS, VALUE_ID,
+};
 use crate::model::row::Row;
 use crate::{Changes, FieldId, PartitionId};
 
@@ -99,6 +101,9 @@ impl Partition {
             // The other kinds take a small and bounded part of the memory.
             OUTBOX => self.event_outbox.checkpoint(&Default::default(), piece.changes),
             REPLY | EXPIRING => progress.is_whole = self.save_replies(progress.kind, piece.changes),
+            SPARE_IDS => {
+                [REPLY, EXPIRING].into_iter().for_each(|it| self.save_ids(it, piece.changes))
+            }
             // Every checkpoint has all of them.
             DEFERRED => {}
             _ => progress.is_whole = false,
@@ -126,8 +131,8 @@ impl Partition {
             })
     }
 
-    /// Returns whether memory has them all. Some would not make the stack whole, and a reply is
-    /// stored only once, so none is saved otherwise.
+    /// Returns whether memory has them all. If not, the hashes of their IDs keep the others from
+    /// running again.
     fn save_replies(&self, kind: u8, changes: &mut Changes) -> bool {
         let held = || {
             self.replies.iter().filter(|(id, _)| {
@@ -135,11 +140,28 @@ impl Partition {
             })
         };
         let answered = if kind == REPLY { self.ids.len() } else { self.expiring.len() };
-        let is_whole = held().count() == answered;
-        for (id, reply) in held().filter(|_| is_whole) {
-            changes.put_kind(kind, id, reply);
+        let is_whole = held().count() == answered && self.knows_ids(kind, changes.time);
+        held().for_each(|(id, reply)| changes.put_kind(kind, id, reply));
+        if !is_whole {
+            self.save_ids(kind, changes);
         }
         is_whole
+    }
+
+    fn knows_ids(&self, kind: u8, time: u64) -> bool {
+        match kind {
+            REPLY => !self.lacks_ids,
+            _ => self.lacks_ids_through.is_none_or(|second| expiry::has_passed(second, time)),
+        }
+    }
+
+    fn save_ids(&self, kind: u8, changes: &mut Changes) {
+        let mut value = vec![u8::from(self.knows_ids(kind, changes.time))];
+        match kind {
+            REPLY => value.extend(self.ids.hashes().sorted_unstable().dedup().flatten()),
+            _ => value.extend(self.expiring.hashes().flatten()),
+        }
+        changes.put_kind(SPARE_IDS, &[kind], &value);
     }
 }
 

@@ -192,9 +192,10 @@ impl Storage {
     ) {
         let check = schema.map(|schema| check_of(&self.application, schema));
         let (mut snapshots, retry) = (self.snapshots.clone(), self.retry);
-        if let Some(rate) = rate {
-            snapshots.snapshots = snapshots.snapshots.through(|store| PacedStore::new(store, rate));
-        }
+        snapshots.snapshots = match rate {
+            Some(rate) => snapshots.snapshots.through(|store| PacedStore::new(store, rate)),
+            None => snapshots.snapshots.recovering(),
+        };
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
             let parts = partitions.chunks(TUNING.store.load_part_partitions).map(<[_]>::to_vec);

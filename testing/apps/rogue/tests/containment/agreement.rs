@@ -5,10 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use epochwright_infra::spoil_parity;
+use epochwright_infra::{Lease, spoil_parity};
 use serde_json::json;
 
-use crate::rig::{Rig, Started, eventually, line};
+use crate::rig::{Rig, Started, eventually, line, signal};
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
@@ -216,60 +216,91 @@ fn damage_that_nobody_reads_is_repaired_or_saved_again() {
     }
 }
 
-#[test]
-fn damage_that_memory_cannot_make_good_stops_calls_until_it_is_put_back() {
-    let rig = Rig::start(1);
-    let first = rig.client.call("first", "", "add");
-    rig.await_checkpoint();
-    rig.cluster.kill("worker-0").unwrap();
-    let worker = Started::by(&mut rig.command("worker-0"));
-    rig.await_checkpoint();
-    let sound = Vec::from_iter(objects(&rig).into_iter().map(|it| (fs::read(&it).ok(), it)));
-    for (_, path) in &sound {
-        // The manifest stays, so an audit passes.
-        edit(path, |bytes| {
-            let end = bytes.windows(8).rposition(|it| it == b"EWPARITY").unwrap_or(0);
-            bytes[..end].fill(0);
-        });
-    }
-    let mut ids = (0..).map(|number| format!("probe-{number}"));
-    eventually("a refusal with its reason", || {
-        let has_noticed = rig.log("worker-0").contains("no worker could recover");
-        (has_noticed && is_refused(&rig, &ids.next()?)).then_some(())
-    });
-    assert!(is_refused(&rig, "refused"));
-
-    for (bytes, path) in &sound {
-        bytes.iter().for_each(|sound| edit(path, |bytes| bytes.copy_from_slice(sound)));
-    }
-    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
-    drop(worker);
-    let _worker = Started::by(&mut rig.command("worker-0"));
-    assert_eq!(rig.client.call("first", "", "add"), first);
-}
-
 /// A worker that has loaded its partitions has only the hashes of their replies' IDs.
 #[test]
-fn a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back() {
-    let rig = Rig::start(1);
-    let first = rig.client.call("first", "", "add");
-    rig.await_checkpoint();
-    rig.cluster.kill("worker-0").unwrap();
-    let worker = Started::by(&mut rig.command("worker-0"));
-    rig.await_checkpoint();
-    empty_store(&rig);
-    let mut ids = (0..).map(|number| format!("probe-{number}"));
-    eventually("a refusal with its reason", || {
-        let has_noticed = rig.log("worker-0").contains("no worker could recover");
-        (is_refused(&rig, &ids.next()?) && has_noticed).then_some(())
-    });
-    assert!(is_refused(&rig, "refused"));
+fn a_loss_that_memory_cannot_make_good_refuses_only_its_own_ids_until_it_is_put_back() {
+    let ruin = |rig: &Rig| {
+        fs::create_dir(rig.path("away")).unwrap();
+        for path in objects(rig) {
+            // The manifest stays, so an audit passes.
+            edit(&path, |bytes| {
+                fs::write(rig.path("away").join(path.file_name().unwrap()), &bytes).unwrap();
+                let end = bytes.windows(8).rposition(|it| it == b"EWPARITY").unwrap_or(0);
+                bytes[..end].fill(0);
+            });
+        }
+    };
+    for lose in [empty_store, ruin] {
+        let rig = Rig::start(1);
+        let old = old_ids().map(|id| (rig.client.call(&id, "", "add"), id));
+        rig.await_checkpoint();
+        rig.cluster.kill("worker-0").unwrap();
+        let worker = Started::by(&mut rig.command("worker-0"));
+        rig.await_checkpoint();
+        lose(&rig);
+        eventually("a complaint", || rig.log("worker-0").contains("could recover").then_some(()));
+        let later = rig.client.call("later", "", "add");
+        // A move loads only what the owner has made loadable.
+        let mut words = rig.process("worker-0").command.clone();
+        words.iter_mut().for_each(|word| *word = word.replace("worker-0", "heir"));
+        let ports = Lease::acquire().unwrap();
+        for (port, option) in (ports.first..).zip(["--listen", "--metrics-listen"]) {
+            let at = words.iter().position(|word| word == option).unwrap();
+            words[at + 1] = format!("127.0.0.1:{port}");
+        }
+        let heir = Started::by(Command::new(&words[0]).args(&words[1..]));
+        rig.client.await_workers(2);
+        signal(worker.0.id(), "SIGTERM");
+        rig.client.await_workers(1);
+        rig.await_checkpoint();
+        drop((worker, heir));
 
-    copy(&rig.path("away/."), &rig.path("store"));
-    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+        let _worker = Started::by(&mut rig.command("worker-0"));
+        assert_eq!(rig.client.call("later", "", "add"), later);
+        let new = (0..50)
+            .flat_map(|n| old_ids().map(|id| line(&format!("{id}-{n}"), "new", "add", json!({}))));
+        assert!(
+            rig.client.insist(&Vec::from_iter(new)).iter().all(|it| it["outcome"] == "committed")
+        );
+        assert!(old.iter().all(|(_, id)| is_refused(&rig, id)));
+
+        copy(&rig.path("away/."), &rig.path("store"));
+        old.iter().for_each(|(reply, id)| assert_eq!(rig.client.call(id, "", "add"), *reply));
+        assert_eq!(rig.client.call("last", "", "add")["result"], 4);
+    }
+}
+
+fn old_ids() -> [String; 2] {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    ["first".into(), format!("until:{}:first", now + 3600)]
+}
+
+#[test]
+fn replies_that_are_lost_while_no_worker_runs_cost_no_state_and_run_no_call_again() {
+    let rig = Rig::start(1);
+    rig.cluster.kill("worker-0").unwrap();
+    let worker = Started::by(rig.command("worker-0").args(["--checkpoint-gap", "50ms"]));
+    let first = rig.client.call("the-lost-reply", "", "add");
+    let holders = || {
+        let has_it = |bytes: Vec<u8>| bytes.windows(14).any(|it| it == b"the-lost-reply");
+        Vec::from_iter(objects(&rig).into_iter().filter(|it| fs::read(it).is_ok_and(has_it)))
+    };
+    eventually("an object that has only replies", || {
+        rig.await_checkpoint();
+        holders().iter().all(|it| it.extension().unwrap() == "merged").then_some(())
+    });
+    // The checkpoint that a recovery loads must name the merged object too.
+    rig.await_checkpoint();
     drop(worker);
+    let lost = Vec::from_iter(holders().into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    lost.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+
     let _worker = Started::by(&mut rig.command("worker-0"));
-    assert_eq!(rig.client.call("first", "", "add"), first);
+    assert_eq!(rig.client.call(&old_ids()[1], "", "add")["result"], 2);
+    assert!(is_refused(&rig, "the-lost-reply"));
+    lost.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    assert_eq!(rig.client.call("the-lost-reply", "", "add"), first);
+    assert_eq!(rig.client.call("last", "", "add")["result"], 3);
 }
 
 #[test]
