@@ -55,22 +55,6 @@ def test_an_edited_row_that_an_earlier_release_ran_does_not_run_again(wallets: C
     promise(balance(wallets, "ada"), 10)
 
 
-@known_issue("W55: with `--id`, a row with another ID is a new row")
-def test_a_row_whose_id_a_spreadsheet_changed_does_not_run_again(wallets: Cluster) -> None:
-    for _ in range(2):
-        assert import_deposits(wallets, "ids", "ref,key,amount\n007,bo,5\n", "--id", "ref")
-    assert balance(wallets, "bo") == 5
-    import_deposits(wallets, "ids", "ref,key,amount\n7,bo,5\n", "--id", "ref")
-    promise(balance(wallets, "bo"), 5)
-
-
-@known_issue("K10: two stray quotes are valid CSV")
-def test_an_import_does_not_succeed_without_the_rows_between_stray_quotes(wallets: Cluster) -> None:
-    rows = 'key,amount,note\ncy,1,"vinyl\ncy,2,tape\ncy,4,vinyl 12"\n'
-    has_succeeded = import_deposits(wallets, "quotes", rows, "--ignore", "note")
-    promise((has_succeeded, balance(wallets, "cy")), (True, 7), (False, 0))
-
-
 ALARM = """
 from datetime import timedelta
 from epochwright import Entity

@@ -54,9 +54,7 @@ impl KafkaCursor {
     /// `is_first` says that the consumer has fetched nothing else from this partition.
     pub(super) fn pass(&mut self, message: &impl Message, is_first: bool) -> Fetched {
         let (partition, offset) = (message.partition(), message.offset());
-        let time = message.timestamp().to_millis().unwrap_or(0) as u64;
-        let parts = [message.key(), message.payload()].map(Option::unwrap_or_default);
-        let this = (offset, parts.iter().fold(time, |seed, it| xxh3_64_with_seed(it, seed)));
+        let this = (offset, hash(message));
         if offset < self.next(partition) {
             let is_known = self.last.get(&partition) == Some(&this);
             return if is_known { Fetched::Known } else { Fetched::Replacement };
@@ -71,6 +69,13 @@ impl KafkaCursor {
         self.last.retain(|partition, (offset, _)| oldest.get(partition) <= Some(offset));
         oldest.into_iter().any(|(partition, offset)| offset > self.next(partition))
     }
+}
+
+/// It is stored data.
+pub(super) fn hash(message: &impl Message) -> u64 {
+    let time = message.timestamp().to_millis().unwrap_or(0) as u64;
+    let parts = [message.key(), message.payload()].map(Option::unwrap_or_default);
+    parts.iter().fold(time, |seed, it| xxh3_64_with_seed(it, seed))
 }
 
 fn offsets(places: &TopicPartitionList) -> BTreeMap<i32, i64> {

@@ -18,7 +18,7 @@ use rdkafka::{Message, Offset, TopicPartitionList};
 use super::admin::Admin;
 use super::background_drop::BackgroundDrop;
 use super::brokers::Brokers;
-use super::cursor::{Fetched, KafkaCursor};
+use super::cursor::{Fetched, KafkaCursor, hash};
 use super::events::requests;
 use super::settings::{self, LoggingContext};
 use crate::KafkaAddress;
@@ -39,6 +39,8 @@ pub struct KafkaMessage {
     pub topic_id: u64,
     pub partition: i32,
     pub offset: i64,
+    /// Of its time, its key and its value. It tells two messages apart that have had the same offset.
+    pub hash: u64,
     pub key: Option<Vec<u8>>,
     pub value: Option<Vec<u8>>,
 }
@@ -131,6 +133,7 @@ impl KafkaFollower {
                         topic_id: identity.0,
                         partition: message.partition(),
                         offset: message.offset(),
+                        hash: hash(&message),
                         key: message.key().map(<[u8]>::to_vec),
                         value: message.payload().map(<[u8]>::to_vec),
                     });

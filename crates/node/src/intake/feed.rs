@@ -1,7 +1,7 @@
 //! The `feed` subcommand, which makes a call of each message of a Kafka topic.
 //!
-//! A message's request ID holds the ID that Kafka gave the topic, its partition and its offset. The cursor
-//! file only saves work: it is behind every message that is neither committed nor written down as refused.
+//! A message's request ID holds the ID that Kafka gave the topic, its partition and its offset: see `offsets`.
+//! The cursor file only saves work: it is behind every message that is neither committed nor written down as refused.
 
 use std::path::PathBuf;
 
@@ -71,9 +71,11 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let client = cluster.client_once_running().await?;
         let job = format!("{}feed:{name}", client.id_prefix());
         let mut sent = cursor.clone();
-        let mut sender = Sender::start(client, mapping.function.is_some(), move |out| loop {
+        let runtime = tokio::runtime::Handle::current();
+        let mut sender = Sender::start(client.clone(), mapping.function.is_some(), move |out| loop {
             let messages = follower.read(TUNING.intake.chunk_records, TUNING.intake.chunk_bytes)?;
-            let mut records = Vec::from_iter(messages.into_iter().map(|it| record(it, &mapping, &job)));
+            let records = messages.into_iter().map(|it| record(it, &mapping, &client, &job));
+            let mut records = runtime.block_on(futures::future::try_join_all(records))?;
             if *follower.cursor() != sent {
                 sent = follower.cursor().clone();
                 let call = Err(super::bad_record("it is no message"));
@@ -133,20 +135,26 @@ enum Item {
 }
 
 #[cfg(feature = "kafka")]
-fn record(
+async fn record(
     message: epochwright_log::KafkaMessage,
     mapping: &Mapping,
+    client: &epochwright_client::Client,
     job: &str,
-) -> super::sender::Record<Item> {
-    let epochwright_log::KafkaMessage { topic_id, partition, offset, key, value } = &message;
+) -> anyhow::Result<super::sender::Record<Item>> {
+    let epochwright_log::KafkaMessage { key, value, .. } = &message;
     let value = value.as_deref().ok_or_else(|| super::bad_record("it has no value"));
     let bytes = value.as_ref().map_or(0, |it| it.len()) + key.as_ref().map_or(0, Vec::len);
     let text_key = key.as_deref().and_then(|it| str::from_utf8(it).ok());
     // A binary key, such as a small integer's four bytes, may happen to be UTF-8.
     let text_key = text_key.filter(|it| !it.contains(char::is_control));
-    let call = value.and_then(|value| mapping.read_json(value, text_key)).and_then(|draft| {
+    let draft = value.and_then(|value| mapping.read_json(value, text_key));
+    let place = match &draft {
+        Ok(draft) if draft.id.is_none() => super::offsets::identify(client, job, &message).await?,
+        _ => String::new(),
+    };
+    let call = draft.and_then(|draft| {
         let lane = key.as_deref().map_or_else(|| draft.lane(), xxhash_rust::xxh3::xxh3_64);
-        Ok((lane, draft.into_call(job, |_| format!("{topic_id:016x}:{partition}:{offset}"))?))
+        Ok((lane, draft.into_call(job, |_| place)?))
     });
-    super::sender::Record { origin: Item::Message(message), bytes, call }
+    Ok(super::sender::Record { origin: Item::Message(message), bytes, call })
 }

@@ -12,6 +12,8 @@
 mod cells;
 pub(crate) mod feed;
 pub(crate) mod import;
+#[cfg(feature = "kafka")]
+mod offsets;
 mod sender;
 mod table;
 
@@ -23,6 +25,9 @@ use epochwright_client::{Call, Problem};
 use epochwright_engine::Application;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+
+/// What a request ID has before the identity that a record gives itself.
+const OWN_ID: &str = "id:";
 
 /// Which call a record stands for.
 #[derive(clap::Args)]
@@ -163,7 +168,7 @@ impl Draft {
 
     /// What follows the job's name in its request ID, if the record has an identity of its own.
     fn own_id(&self) -> Option<String> {
-        self.id.as_ref().map(|own| format!("id:{own}"))
+        self.id.as_ref().map(|own| format!("{OWN_ID}{own}"))
     }
 
     /// `place` identifies the record, unless it has an identity of its own.

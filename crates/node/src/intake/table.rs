@@ -42,6 +42,8 @@ pub(super) struct Row {
     pub(super) line: u64,
     pub(super) cells: ByteRecord,
     is_well_quoted: bool,
+    /// Its text after its first line.
+    more_lines: Vec<u8>,
 }
 
 /// The library takes any text for CSV, and drops the quotes that make no sense. So a row counts only if its
@@ -105,7 +107,9 @@ impl<R: Read> Rows<R> {
             // A later row's opening quote has closed it, and the rows between have become one cell.
             ensure!(is_well_quoted || breaks == 0, "a quote on line {line} is never closed");
             if cells.as_slice() != b"\0" && !is_blank(cells.as_slice()) {
-                return Ok(Some(Row { line, cells, is_well_quoted }));
+                let more_lines =
+                    text.splitn(2, |it| *it == b'\n').nth(1).unwrap_or_default().into();
+                return Ok(Some(Row { line, cells, is_well_quoted, more_lines }));
             }
         }
     }
@@ -194,7 +198,27 @@ impl Table {
                 "a cell goes on after its closing quote; put it all in quotes, and double those inside",
             ));
         }
-        let (row, width) = (&row.cells, self.header.len());
+        // Two stray quotes make one cell of the rows between them, and that is valid CSV.
+        let lines = row.more_lines.split(|it| *it == b'\n');
+        if let Some((line, _)) =
+            (row.line + 1..).zip(lines).find(|(_, it)| self.is_row(it, mapping))
+        {
+            return Err(bad_record(format!(
+                "line {line} could be a row, but is inside this row's quotes; remove them, or if it \
+                 belongs to the cell, use NDJSON"
+            )));
+        }
+        self.draft_of(&row.cells, mapping)
+    }
+
+    fn is_row(&self, line: &[u8], mapping: &Mapping) -> bool {
+        let line = Vec::from_iter(line.iter().copied().filter(|it| !b"\"\r".contains(it)));
+        let cells = line.splitn(self.header.len(), |it| *it == self.delimiter);
+        !is_blank(&line) && self.draft_of(&cells.collect(), mapping).is_ok()
+    }
+
+    fn draft_of(&self, row: &ByteRecord, mapping: &Mapping) -> Result<Draft, Problem> {
+        let width = self.header.len();
         // A separator too many or too few moves the cells after it, even if the last ones are empty.
         if row.len() > width || (row.len()..width).any(|it| !self.unnamed.contains(&it)) {
             return Err(bad_record(format!("it has {} cells, and the header {width}", row.len())));

@@ -11,6 +11,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
 use super::row_id::RowId;
+use crate::intake::OWN_ID;
 use crate::intake::sender::{is_reused, patiently};
 use crate::tuning::TUNING;
 
@@ -23,6 +24,8 @@ pub(super) enum Note {
     Aborted(RowId),
     /// A run has had rows with IDs of their own.
     OwnIds,
+    /// A run may send this ID of a row's own, which a spreadsheet may [rewrite](super::rewritten).
+    Fragile(String),
 }
 
 impl fmt::Display for Note {
@@ -32,6 +35,7 @@ impl fmt::Display for Note {
             Self::Withdrawn(id) => write!(f, "{id}=withdrawn"),
             Self::Aborted(id) => write!(f, "{id}=aborted"),
             Self::OwnIds => f.write_str("id"),
+            Self::Fragile(id) => write!(f, "id={id}"),
         }
     }
 }
@@ -41,6 +45,9 @@ impl Note {
         let Some((id, rest)) = word.split_once('=') else {
             return (word == "id").then_some(Self::OwnIds);
         };
+        if id == "id" {
+            return Some(Self::Fragile(rest.into()));
+        }
         let id = RowId::parse(id)?;
         Some(match rest {
             "withdrawn" => Self::Withdrawn(id),
@@ -58,12 +65,13 @@ pub(super) struct History {
     pub(super) noted: HashMap<RowId, Option<u64>>,
     aborted: HashSet<RowId>,
     pub(super) has_own_ids: bool,
+    pub(super) fragile_ids: HashSet<String>,
 }
 
 impl History {
     pub(super) fn new(client: Client, job: String) -> Self {
-        let (noted, aborted) = Default::default();
-        Self { client, job, pages: 0, noted, aborted, has_own_ids: false }
+        let (noted, aborted, fragile_ids) = Default::default();
+        Self { client, job, pages: 0, noted, aborted, has_own_ids: false, fragile_ids }
     }
 
     /// Reads the notes that are new.
@@ -85,6 +93,7 @@ impl History {
                 Note::Withdrawn(id) => drop(self.noted.insert(id, None)),
                 Note::Aborted(id) => drop(self.aborted.insert(id)),
                 Note::OwnIds => self.has_own_ids = true,
+                Note::Fragile(id) => drop(self.fragile_ids.insert(id)),
             }
         }
         self.pages += 1;
@@ -126,6 +135,15 @@ impl History {
         ids: impl IntoIterator<Item = Id>,
     ) -> anyhow::Result<HashSet<Id>> {
         self.refusing("none", ids).await
+    }
+
+    /// The same for rows' own IDs.
+    pub(super) async fn used_own(
+        &self,
+        ids: impl Iterator<Item = String>,
+    ) -> anyhow::Result<HashSet<String>> {
+        let used = self.used(ids.map(|id| format!("{OWN_ID}{id}"))).await?;
+        Ok(used.into_iter().map(|id| id[OWN_ID.len()..].to_owned()).collect())
     }
 
     /// Uses up the withdrawn IDs, so that a run which still holds one cannot commit its row.

@@ -6,6 +6,7 @@
 
 mod history;
 mod plan;
+mod rewritten;
 mod row_id;
 mod source;
 mod unnoted;

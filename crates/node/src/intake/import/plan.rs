@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use super::history::{History, Note};
 use super::row_id::{self, Hash, RowId};
 use super::source::Source;
-use super::unnoted;
+use super::{rewritten, unnoted};
 use crate::intake::Draft;
 use crate::intake::sender::REUSED;
 
@@ -22,6 +22,8 @@ pub(super) struct Plan {
     halt: Option<String>,
     /// In a halt, the rows' own IDs that have their replies.
     finished: HashSet<String>,
+    /// The rows' own IDs that may be earlier ones in another form, each with that one.
+    suspects: HashMap<String, String>,
 }
 
 /// A well-formed row that has no ID of its own.
@@ -50,7 +52,8 @@ impl Plan {
 
     /// Returns nothing if the notes have changed meanwhile.
     async fn attempt(history: &mut History, source: &Source) -> anyhow::Result<Option<Self>> {
-        let (mut rows, has_own_ids) = entries(source)?;
+        let (mut rows, has_own_ids, numeric_ids) = entries(source)?;
+        let suspects = rewritten::suspects(history, &numeric_ids).await?;
         let absent = number_from_notes(history, &mut rows).await?;
         let mut unclaimed = unnoted::used_ids(history, &rows).await?;
         unclaimed.extend(history.close_withdrawn().await?);
@@ -87,7 +90,7 @@ impl Plan {
                 own_ids.extend(draft.own_id());
             }
             let finished = history.used(own_ids).await?;
-            return Ok(Some(Self { rows: rows.into_iter(), halt, finished }));
+            return Ok(Some(Self { rows: rows.into_iter(), halt, finished, suspects }));
         }
         if !withdrawals.is_empty() {
             history.note(&withdrawals).await?;
@@ -95,10 +98,14 @@ impl Plan {
         }
         number_new_rows(history, &mut rows, &mut notes);
         notes.extend((has_own_ids && !history.has_own_ids).then_some(Note::OwnIds));
+        let fragile =
+            numeric_ids.difference(&history.fragile_ids).filter(|it| rewritten::is_fragile(it));
+        notes.extend(fragile.filter(|it| !suspects.contains_key(*it)).cloned().map(Note::Fragile));
         Ok(history.note(&notes).await?.then(|| Self {
             rows: rows.into_iter(),
             halt,
             finished: HashSet::new(),
+            suspects,
         }))
     }
 
@@ -111,12 +118,20 @@ impl Plan {
         {
             return Err(Problem { code: REUSED.into(), message: reason.clone() });
         }
+        if let Some(earlier) = draft.id.as_ref().and_then(|it| self.suspects.get(it)) {
+            let message = format!(
+                "its ID may be `{earlier}` of an earlier run, which a spreadsheet has rewritten. Put \
+                 that ID back, or if this is another row, import it under a new --name"
+            );
+            return Err(Problem { code: REUSED.into(), message });
+        }
         draft.into_call(job, |_| id.expect("only a halt leaves rows unnumbered").to_string())
     }
 }
 
-/// Also returns whether any row has an ID of its own.
-fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool)> {
+/// Also returns whether any row has an ID of its own, and those that are numeric.
+fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool, HashSet<String>)> {
+    let mut numeric_ids = HashSet::new();
     let (mut rows, mut entries, mut has_own_ids) = (source.rows()?, Vec::new(), false);
     while let Some(draft) = rows.next_draft()? {
         has_own_ids |= draft.id.is_some();
@@ -124,8 +139,9 @@ fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool)> {
             let (hash, spelling) = (row_id::hash(&draft), row_id::spelling(&draft));
             entries.push(Entry { hash, spelling, number: None });
         }
+        numeric_ids.extend(draft.id.filter(|it| rewritten::is_numeric(it)));
     }
-    Ok((entries, has_own_ids))
+    Ok((entries, has_own_ids, numeric_ids))
 }
 
 /// Returns the IDs that were given to rows which the file no longer has.
@@ -175,7 +191,7 @@ async fn missing(
 fn number_new_rows(history: &History, rows: &mut [Entry], notes: &mut Vec<Note>) {
     let taken = HashSet::<RowId>::from_iter(notes.iter().filter_map(|note| match note {
         Note::Given(id, _) | Note::Withdrawn(id) => Some(*id),
-        Note::Aborted(_) | Note::OwnIds => None,
+        Note::Aborted(_) | Note::OwnIds | Note::Fragile(_) => None,
     }));
     let mut last = HashMap::<Hash, u32>::new();
     for row in rows.iter_mut().filter(|it| it.number.is_none()) {
