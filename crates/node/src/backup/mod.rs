@@ -16,7 +16,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use epochwright_cluster::RestorePoint;
-use epochwright_snapshot::backup::{Backup, BackupError, Backups, Keep, Progress, Pruned, Trust};
+use epochwright_snapshot::backup::{
+    Backup, BackupError, Backups, Flaws, Keep, Progress, Pruned, Trust,
+};
 use epochwright_snapshot::{Error, Snapshots, TokioSpawner};
 use jiff::Timestamp;
 use tokio::runtime::Runtime;
@@ -174,18 +176,23 @@ async fn take(
     let mut attempts = 0;
     let mut accepts_loss = matches!(trust, Trust::Previous(it) if !it.lost_objects().is_empty());
     loop {
-        let Some((Pinned { checkpoint, lease, .. }, point)) = pin(cluster).await? else {
+        let stood_still_at = {
+            let control = cluster.control.borrow();
+            control.time().standstill.and(control.last_cut()).map(|cut| cut.stamp.time)
+        };
+        let Some((Pinned { checkpoint, lease, control, .. }, point)) = pin(cluster).await? else {
             eprintln!("A pause has hidden the checkpoint's time, so a newer one is taken.");
             continue;
         };
         if matches!(trust, Trust::Nothing) {
             eprintln!("Backing up the state at epoch {}.", checkpoint.epoch);
         }
+        // If the time has gone on since the checkpoint, only its date shows the standstill.
+        let is_undated = stood_still_at == Some(point.time) || control.time().standstill.is_some();
+        let flaws = Flaws { accepts_loss, is_undated };
         let taking = async {
             newest.map_or(Ok(()), |newest| newest.check_precedes(&point))?;
-            backups
-                .take_accepting(accepts_loss, trust, source, &checkpoint, point, rand::random())
-                .await
+            backups.take_accepting(flaws, trust, source, &checkpoint, point, rand::random()).await
         };
         let taken = with_progress(backups, taking).await;
         lease.release().await;

@@ -18,7 +18,7 @@ pub enum BackupError {
     #[error("backup {} is partial: {} was begun, and has not been finished", .0.number, .0)]
     Partial(BackupName),
     #[error(
-        "backup {} and others have the same date, because the cluster's time stood still, and may have \
+        "backup {} was taken while the cluster's time stood still, so it may have \
          later calls; choose one with `--backup`", .0.number
     )]
     Undated(BackupName),

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The restore point is a string of bytes in the control log's encoding. In format 1 it was postcard too.
-//! Only an index with [remains](super::remains) has format 3, in which they follow the manifest.
+//! Only an index with [remains](super::remains), or without a true date, has format 3. Both then follow the manifest.
 
 use std::fmt;
 
@@ -118,6 +118,8 @@ pub struct Backup {
     /// Of all partitions.
     pub(super) manifest: Manifest,
     pub(super) remains: Remains,
+    /// The cluster's time stood still, so it may have calls from long after its date.
+    pub(super) is_undated: bool,
 }
 
 impl Backup {
@@ -138,9 +140,12 @@ impl Backup {
     }
 
     pub(super) fn encode(&self) -> Bytes {
-        match self.remains.is_empty() {
+        match self.remains.is_empty() && !self.is_undated {
             true => encode(&(self.point.encode(), &self.manifest)),
-            false => encode_as(WITH_REMAINS, &(self.point.encode(), &self.manifest, &self.remains)),
+            false => encode_as(
+                WITH_REMAINS,
+                &(self.point.encode(), &self.manifest, &self.remains, self.is_undated),
+            ),
         }
     }
 
@@ -170,13 +175,12 @@ impl Backups {
         };
         let decoded = bytes.and_then(|bytes| match open(&file, &bytes)?.0 == WITH_REMAINS[1] {
             true => decode_with_point(&file, &bytes),
-            false => {
-                decode_with_point(&file, &bytes).map(|(point, it)| (point, (it, Remains::new())))
-            }
+            false => decode_with_point(&file, &bytes)
+                .map(|(point, it)| (point, (it, Remains::new(), false))),
         });
-        let (point, (manifest, remains)) =
+        let (point, (manifest, remains, is_undated)) =
             decoded.map_err(|error| BackupError::reading(name, error))?;
-        Ok(Backup { name, point, manifest, remains })
+        Ok(Backup { name, point, manifest, remains, is_undated })
     }
 }
 

@@ -14,6 +14,15 @@ use crate::manifest::Contents;
 use crate::name::ObjectName;
 use crate::{Error, Snapshots, claim};
 
+/// What may be wrong with a backup that is taken all the same.
+#[derive(Clone, Copy, Default)]
+pub struct Flaws {
+    /// Lost large values and replies are no error: see [`Backup::lost_objects`].
+    pub accepts_loss: bool,
+    /// The cluster's time stands still, so no moment finds this backup.
+    pub is_undated: bool,
+}
+
 impl Backups {
     /// Copies a checkpoint, which must stay pinned meanwhile. `point` is that checkpoint's, and
     /// `nonce` is random. Returns the backup, and how many bytes were new.
@@ -36,13 +45,13 @@ impl Backups {
         point: RestorePoint,
         nonce: u32,
     ) -> Result<(Backup, u64), BackupError> {
-        self.take_accepting(false, trust, source, checkpoint, point, nonce).await
+        self.take_accepting(Flaws::default(), trust, source, checkpoint, point, nonce).await
     }
 
-    /// With `accepts_loss`, it does not fail for lost large values or replies: see [`Backup::lost_objects`].
+    /// The same for a cluster that is in trouble.
     pub async fn take_accepting(
         &self,
-        accepts_loss: bool,
+        Flaws { accepts_loss, is_undated }: Flaws,
         mut trust: Trust<'_>,
         source: &Snapshots,
         checkpoint: &Checkpoint,
@@ -70,8 +79,13 @@ impl Backups {
         let mut remains = Remains::new();
         loop {
             let (point, manifest) = (point.clone(), detour.manifest.clone());
-            let backup =
-                Backup { name: partial.completed(), point, manifest, remains: remains.clone() };
+            let backup = Backup {
+                name: partial.completed(),
+                point,
+                manifest,
+                remains: remains.clone(),
+                is_undated,
+            };
             match self.store_backup(&detour.snapshots, &backup, trust).await {
                 Err(BackupError::Store(error)) => {
                     let mut around = detour.clone();

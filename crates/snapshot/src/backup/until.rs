@@ -30,14 +30,22 @@ impl Backups {
         let distance = |it: &Backup| {
             (it.point.time > time, Duration::from_micros(it.point.time.abs_diff(time)))
         };
-        let mut dates = Vec::new();
+        let (mut dates, mut undated) = (Vec::new(), None);
         while nearest.as_ref().is_none_or(|it| distance(it) > (false, slack))
-            && let Some(near) = searches.try_next().await?
+            && let Some(mut near) = searches.try_next().await?
         {
+            let passed_over = near.extract_if(.., |it| it.is_undated && it.point.time <= time);
+            undated = undated.or(passed_over.last().map(|it| it.name));
             dates.extend(near.iter().map(|it| (it.point.time, it.name.epoch)));
             nearest = nearest.into_iter().chain(near.into_iter().rev()).min_by_key(distance);
         }
+        if let Some(name) = undated
+            && nearest.as_ref().is_none_or(|it| distance(it) > (false, slack))
+        {
+            return Err(BackupError::Undated(name));
+        }
         let backup: Backup = nearest.ok_or(BackupError::NotFound { number: None })?;
+        // Earlier releases did not mark the backups of a standstill.
         let is_twin = |(date, epoch)| date == backup.point.time && epoch != backup.name.epoch;
         if backup.point.time <= time && dates.into_iter().any(is_twin) {
             return Err(BackupError::Undated(backup.name));

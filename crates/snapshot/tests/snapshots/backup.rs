@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{Placement, Secret, kind};
-use epochwright_snapshot::backup::{Backup, BackupError, Backups, Keep, Trust};
+use epochwright_snapshot::backup::{Backup, BackupError, Backups, Flaws, Keep, Trust};
 use epochwright_snapshot::{InlineSpawner, ObjectStore, Part, Snapshots, Tuning};
 use futures::channel::oneshot;
 use futures::executor::block_on;
@@ -504,11 +504,12 @@ fn a_backup_has_what_is_left_of_a_lost_object_and_replaces_no_whole_one() {
     let sound = block_on(cluster.store.get(lost, Part::Last(u64::MAX))).unwrap();
     block_on(cluster.store.objects.put(lost, sound.slice(..9))).unwrap();
     let backups = place.backups();
+    let flaws = Flaws { accepts_loss: true, ..Flaws::default() };
     for round in 0..3 {
         cluster.write(0, b"elater".into(), Some(vec![round]));
         cluster.checkpoint();
         let (source, last) = (&cluster.snapshots, cluster.announced.last().unwrap());
-        let taking = backups.take_accepting(true, Trust::Nothing, source, last, point(last), 0);
+        let taking = backups.take_accepting(flaws, Trust::Nothing, source, last, point(last), 0);
         assert_eq!(block_on(taking).unwrap().0.lost_objects(), [lost]);
         block_on(backups.prune(NonZeroUsize::MIN)).unwrap();
     }
@@ -589,4 +590,20 @@ fn no_backup_is_the_newest_where_an_original_went_on_after_its_restored_copy() {
     place.follow(&original, None, 20).unwrap();
     assert!(matches!(place.restore(None), Err(BackupError::TwoHistories { .. })));
     assert!(place.restore(Some(2)).unwrap() == original.state);
+}
+
+#[test]
+fn a_moment_never_finds_the_only_backup_of_a_standstill() {
+    let (mut cluster, place) = (cluster_with(1, 0), Place::default());
+    place.follow(&cluster, None, 95).unwrap();
+    cluster.checkpoint();
+    let (backups, last) = (place.backups(), cluster.announced.last().unwrap());
+    let flaws = Flaws { is_undated: true, ..Flaws::default() };
+    let point = RestorePoint::new(last, 100, Default::default());
+    block_on(backups.take_accepting(flaws, Trust::Nothing, &cluster.snapshots, last, point, 0))
+        .unwrap();
+    let find = |time| block_on(backups.open_near(time, Duration::from_micros(10)));
+    assert_eq!(find(102).unwrap().name.number, 1);
+    assert!(matches!(find(108), Err(BackupError::Undated(name)) if name.number == 2));
+    assert!(place.restore(None).unwrap() == cluster.state);
 }
