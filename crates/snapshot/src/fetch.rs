@@ -91,7 +91,10 @@ impl Snapshots {
     /// Like [`get`](Self::get), but a truncated object gives fewer bytes.
     pub(crate) async fn get_what_is_left(&self, extent: Extent) -> Result<Bytes, Error> {
         let part = Part::Range(extent.offset..extent.end());
-        let read = self.store.get(&extent.object.to_string(), part).await;
+        let read = match self.check_origin(extent.object).await {
+            Ok(()) => self.store.get(&extent.object.to_string(), part).await,
+            Err(error) => Err(error),
+        };
         if read.as_ref().map_or_else(Error::is_transient, |bytes| extent.is_intact(bytes)) {
             return read;
         }

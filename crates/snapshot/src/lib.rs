@@ -65,6 +65,7 @@ mod slice;
 mod spawner;
 mod store;
 mod tuning;
+mod unsalted;
 mod value_index;
 mod values;
 mod vouch;
@@ -108,13 +109,23 @@ pub struct Snapshots {
     /// The objects in which a read has met damage, and which a [`Scrub`] checks first.
     suspects: Arc<Mutex<BTreeSet<name::ObjectName>>>,
     scrub_queue: Arc<Mutex<scrub::Queue>>,
+    unsalted: unsalted::Unsalted,
     is_recovering: bool,
 }
 
 impl Snapshots {
     pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
-        let (value_indexes, suspects, scrub_queue) = Default::default();
-        Self { store, spawner, tuning, value_indexes, suspects, scrub_queue, is_recovering: false }
+        let (value_indexes, suspects, scrub_queue, unsalted) = Default::default();
+        Self {
+            store,
+            spawner,
+            tuning,
+            value_indexes,
+            suspects,
+            scrub_queue,
+            unsalted,
+            is_recovering: false,
+        }
     }
 
     /// The same snapshots, through a wrapper around their store.

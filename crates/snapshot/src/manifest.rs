@@ -215,6 +215,7 @@ impl Snapshots {
         if !manifest.segments().all(is_placed) {
             return Err(Error::corrupt(name, "it names a segment outside its objects"));
         }
+        self.unsalted.add(&manifest);
         Ok(manifest)
     }
 }

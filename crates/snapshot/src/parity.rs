@@ -26,7 +26,7 @@ use crate::manifest::{Contents, MAX_OBJECT_BYTES};
 use crate::name::ObjectName;
 use crate::{Error, Part, Snapshots, Tuning};
 
-const MARK: &[u8] = b"EWPARITY";
+pub(crate) const MARK: &[u8] = b"EWPARITY";
 const STRIPE_PAGES: usize = 256;
 const RECOVERY_PAGES: usize = 10;
 const MIN_PAGE_BYTES: usize = 512;

@@ -188,6 +188,7 @@ impl Scrub {
             let suspect = next.copied().filter(|it| self.is_suspects_turn && suspects.remove(it));
             self.last_suspect = suspect.or(self.last_suspect);
             let Some(object) = suspect.or_else(|| self.waiting.pop()) else { return };
+            snapshots.unsalted.doubt(object);
             let extents = self.writer.extents_in(object);
             self.spans = cover(&extents, snapshots.tuning.small_bytes(), u64::MAX);
         }
@@ -206,7 +207,8 @@ impl Scrub {
             bytes = read(longer).await?;
         }
         let intact = Framing::new(object).intact_bytes(&bytes, span.offset);
-        if intact == 0 {
+        let is_foreign = matches!(snapshots.check_origin(object).await, Err(Error::Corrupt { .. }));
+        if intact == 0 || is_foreign {
             let read = self.repair(object).await?;
             self.spans.clear();
             return Ok((read, true));
