@@ -25,7 +25,7 @@ impl Snapshots {
     /// Marks the store as this cluster's, unless it belongs to another. Call this only while the
     /// log has no cut. Two clusters that claim an empty store at once may both fail.
     pub async fn claim(&self, ours: Secret) -> Result<(), Error> {
-        match self.compare_claim(ours, 0).await {
+        match self.compare_claim(ours, 0).await.map_err(Error::believed) {
             Err(Error::Missing { .. }) => {}
             checked => return checked,
         }
@@ -40,7 +40,7 @@ impl Snapshots {
             return self.write_claim(ours).await;
         };
         // Another worker of this log may have succeeded meanwhile.
-        match self.compare_claim(ours, 0).await {
+        match self.compare_claim(ours, 0).await.map_err(Error::believed) {
             Err(Error::Missing { .. }) => Err(Error::NotEmpty { object }),
             checked => checked,
         }

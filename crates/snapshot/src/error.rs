@@ -17,6 +17,9 @@ pub enum Error {
          was used with, or put the object back from a backup"
     )]
     Missing { object: String },
+    /// It is transient. Only a caller that expects no such object, and gives up no data, may believe it.
+    #[error("one of the store's endpoints says that {object} is missing, and no other answers")]
+    Doubted { object: String },
     #[error("the snapshot object {object} is unusable ({problem}); put it back from a backup")]
     Corrupt { object: String, problem: String },
     #[error(
@@ -39,7 +42,16 @@ pub enum Error {
 impl Error {
     /// Whether the caller should wait briefly and retry.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable { .. })
+        matches!(self, Self::Unavailable { .. } | Self::Doubted { .. })
+    }
+
+    /// Takes a single endpoint's word that an object is missing.
+    #[must_use]
+    pub fn believed(self) -> Self {
+        match self {
+            Self::Doubted { object } => Self::Missing { object },
+            other => other,
+        }
     }
 
     pub fn unavailable(reason: impl Display) -> Self {

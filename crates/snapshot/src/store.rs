@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
+/// An object without data, which a client writes to learn how quick the store is.
+pub(crate) const SAMPLE: &str = "write-test-sample";
+
 /// A flat set of immutable objects. A call that fails may still take effect, even much later.
 #[async_trait]
 pub trait ObjectStore: Send + Sync + 'static {

@@ -136,6 +136,8 @@ pub(crate) struct BackendTuning {
     pub(crate) small_bytes: u64,
     /// A larger one is copied once its gateway's answer to a ping is this far behind another's.
     pub(crate) silence: Duration,
+    /// Or once it has had twice the time that a sample of this size suggests.
+    pub(crate) sample_bytes: u64,
     /// Or else after this many hedge delays for each gateway asked, since one may hang only on large requests.
     pub(crate) busy_factor: u32,
     /// Once every gateway has been asked, a request fails after this many hedge delays. A retry
@@ -164,6 +166,7 @@ pub(crate) const BACKEND: BackendTuning = BackendTuning {
     slowest_rate: 16e6,
     small_bytes: 4_000_000,
     silence: Duration::from_secs(1),
+    sample_bytes: 1_000_000,
     busy_factor: 16,
     timeout_factor: 40,
     doubt_factor: 8,

@@ -29,7 +29,7 @@ impl Snapshots {
     /// If those are there, the store is this cluster's, and a claim that has gone is made again.
     /// Every error is transient.
     pub async fn find_loss(&self, checkpoint: &Checkpoint) -> Result<Option<Loss>, Error> {
-        match self.find_lost_stacks(checkpoint).await {
+        match self.find_lost_stacks(checkpoint).await.map_err(Error::believed) {
             Err(error) if !error.is_transient() => {
                 Ok(Some(Loss { detail: error.to_string(), stops_recovery: true, stacks: vec![] }))
             }
@@ -40,7 +40,7 @@ impl Snapshots {
     async fn find_lost_stacks(&self, checkpoint: &Checkpoint) -> Result<Option<Loss>, Error> {
         let manifests = self.all_manifests(checkpoint).await?;
         let ours = checkpoint.view.secret;
-        match self.compare_claim(ours, 0).await {
+        match self.compare_claim(ours, 0).await.map_err(Error::believed) {
             Err(Error::Missing { .. } | Error::Corrupt { .. }) => self.write_claim(ours).await?,
             Err(Error::Foreign { .. }) => {
                 self.check_claim(ours).await?;
@@ -76,7 +76,7 @@ impl Snapshots {
 
     async fn if_gone(&self, name: ObjectName, bytes: u64) -> Result<Option<ObjectName>, Error> {
         let last = Part::Range(bytes.saturating_sub(1)..bytes.max(1));
-        match self.store.get(&name.to_string(), last).await {
+        match self.store.get(&name.to_string(), last).await.map_err(Error::believed) {
             Err(error) if error.is_transient() => Err(error),
             Ok(last) if !last.is_empty() => Ok(None),
             _ => Ok(Some(name)),
@@ -107,7 +107,13 @@ impl Writer {
             return Ok(true);
         }
         let first = ObjectName { worker: 0, ..own };
-        match self.snapshots.store.get(&first.to_string(), Part::Last(1)).await {
+        match self
+            .snapshots
+            .store
+            .get(&first.to_string(), Part::Last(1))
+            .await
+            .map_err(Error::believed)
+        {
             Err(Error::Missing { .. }) => Ok(false),
             found => found.map(|_| true),
         }

@@ -5,7 +5,7 @@
 //! idempotent. A gateway that failed or was overtaken is tried last for a while.
 //!
 //! Data is given up if its object is missing. So that answer counts only once the other gateways have
-//! agreed, have failed, or are late.
+//! agreed, have failed, or are late. If none has agreed, it is only [`Error::Doubted`].
 //!
 //! The hedge delay adapts to the store's recent latency. Otherwise a busy store would get every
 //! request once for each gateway, and would stay busy. A gateway that has not answered since it was
@@ -15,7 +15,8 @@
 //! never ends. So a client with *patience* sends it again, but also goes on waiting for the first answer.
 //!
 //! A burst of large requests overloads the store before any answer shows that. So lateness is no reason to
-//! copy a large request. Its gateway must also be silent to a tiny request that another one answers.
+//! copy a large request. Its gateway must also be silent to a tiny request that another one answers. Or
+//! a *sample* of it must pass through another gateway at a rate at which all of it would long have arrived.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::insistent::insist;
+use crate::store::SAMPLE;
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part};
 
@@ -40,6 +42,9 @@ const PAGE_BYTES: u64 = 1 << 20;
 
 /// No object has this name, so asking for it costs the store next to nothing.
 const PING: &str = "ping";
+
+/// Transfers a sample through a gateway, and says whether that worked.
+type Sample<'a> = &'a (dyn Fn(&'a Gateway) -> BoxFuture<'a, bool> + Sync);
 
 pub(super) struct Failover {
     gateways: Vec<Gateway>,
@@ -81,6 +86,10 @@ impl Gateway {
     /// Returns whether the store has answered through it.
     async fn ping(&self) -> bool {
         !self.store.get(PING, Part::Last(1)).await.is_err_and(|error| error.is_transient())
+    }
+
+    async fn takes_sample(&self) -> bool {
+        self.store.put(SAMPLE, vec![0; BACKEND.sample_bytes as usize].into()).await.is_ok()
     }
 
     /// Ends once it has left a ping unanswered, while one of the `others` has answered a later one.
@@ -162,12 +171,21 @@ impl Failover {
         bytes: u64,
         request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
+        self.hedged_transfer(bytes, &|_| std::future::ready(false).boxed(), request).await
+    }
+
+    async fn hedged_transfer<'a, T>(
+        &'a self,
+        bytes: u64,
+        sample: Sample<'a>,
+        request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
+    ) -> Result<T, Error> {
         let hedge_delay =
             BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
         let (began, mut rounds) = (Instant::now(), FuturesUnordered::new());
         let mut again_after = hedge_delay * BACKEND.timeout_factor;
         loop {
-            rounds.push(self.ask_in_turn(bytes, hedge_delay, &request));
+            rounds.push(self.ask_in_turn(bytes, hedge_delay, sample, &request));
             if again_after >= self.patience {
                 return rounds.select_next_some().await;
             }
@@ -183,6 +201,7 @@ impl Failover {
         &'a self,
         bytes: u64,
         hedge_delay: Duration,
+        sample: Sample<'a>,
         request: &impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
         let gateway_order = self.gateway_order();
@@ -224,6 +243,16 @@ impl Failover {
                     Err(_) if Instant::now() < deadline() => {}
                     Err(late) if bytes > BACKEND.small_bytes && !all_asked && missing.is_none() => {
                         let silent = gateway_order[asked - 1].falls_silent(&gateway_order[asked..]);
+                        let outrun = async {
+                            let sent = Instant::now();
+                            if !sample(gateway_order[asked]).await {
+                                return std::future::pending().await;
+                            }
+                            let samples = bytes.div_ceil(BACKEND.sample_bytes) as u32;
+                            sleep(hedge_delay.max(sent.elapsed() * samples * 2)).await;
+                        };
+                        let (silent, outrun) = (pin!(silent), pin!(outrun));
+                        let silent = select(silent, outrun);
                         let limit = began + hedge_delay * BACKEND.busy_factor * asked as u32;
                         match select(attempts.next(), pin!(timeout_at(limit, silent))).await {
                             Either::Left((answer, _)) => break Ok(answer),
@@ -241,10 +270,15 @@ impl Failover {
                         return Err(missing.unwrap_or(error));
                     }
                 }
-                Ok(Some((place, sent, Err(error @ Error::Missing { .. })))) => {
+                Ok(Some((place, sent, Err(Error::Missing { object })))) => {
                     self.denied(sent.elapsed().div_duration_f64(hedge_delay));
                     gateway_order[place].answered();
-                    missing = Some(error);
+                    let is_alone = denials.is_empty() && gateway_order.len() > 1;
+                    missing = Some(if is_alone {
+                        Error::Doubted { object }
+                    } else {
+                        Error::Missing { object }
+                    });
                     denials.push(place);
                 }
                 Ok(Some((place, sent, answer))) => {
@@ -273,13 +307,22 @@ impl Failover {
 #[async_trait]
 impl ObjectStore for Failover {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.hedged_request(bytes.len() as u64, |it| it.store.put(name, bytes.clone())).await
+        self.hedged_transfer(bytes.len() as u64, &|it| it.takes_sample().boxed(), |it| {
+            it.store.put(name, bytes.clone())
+        })
+        .await
     }
 
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
         let _permit = self.reads.acquire().await.expect("the semaphore is never closed");
         let range = part.within(u64::MAX);
-        self.hedged_request(range.end - range.start, |it| it.store.get(name, part.clone())).await
+        let sample = Part::Last(BACKEND.sample_bytes);
+        self.hedged_transfer(
+            range.end - range.start,
+            &|it| it.store.get(name, sample.clone()).map(|it| it.is_ok()).boxed(),
+            |it| it.store.get(name, part.clone()),
+        )
+        .await
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
@@ -466,12 +509,84 @@ mod tests {
         assert_eq!(start.elapsed().as_secs(), 5);
     }
 
+    /// A gateway whose open uploads share a rate with all others. It may hang on large ones.
+    struct Pipe {
+        open: Arc<Arc<()>>,
+        rate: usize,
+        hangs: bool,
+        large: Arc<AtomicUsize>,
+    }
+
+    #[async_trait]
+    impl ObjectStore for Pipe {
+        async fn put(&self, _: &str, bytes: Bytes) -> Result<(), Error> {
+            if bytes.len() as u64 > BACKEND.small_bytes {
+                self.large.fetch_add(1, Ordering::Relaxed);
+                sleep(if self.hangs { FROZEN } else { SOUND }.unwrap()).await;
+            }
+            let (share, mut sent) = (Arc::clone(&*self.open), 0);
+            while sent < bytes.len() {
+                sleep(Duration::from_millis(20)).await;
+                sent += self.rate / 50 / (Arc::strong_count(&share) - 1);
+            }
+            Ok(())
+        }
+
+        async fn get(&self, name: &str, _: Part) -> Result<Bytes, Error> {
+            Err(Error::Missing { object: name.into() })
+        }
+
+        async fn list(&self) -> Result<Vec<Listed>, Error> {
+            Ok(Vec::new())
+        }
+
+        async fn delete(&self, _: &str) -> Result<(), Error> {
+            Ok(())
+        }
+    }
+
+    /// Each client stores 70 MB. Returns the number of large uploads, and the seconds that they take.
+    async fn store_large_objects(
+        clients: usize,
+        megabytes_a_second: usize,
+        first_hangs: bool,
+    ) -> (usize, u64) {
+        let (open, large, start) =
+            (Arc::<Arc<()>>::default(), Arc::<AtomicUsize>::default(), Instant::now());
+        let (bytes, rate) = (Bytes::from(vec![0; 70_000_000]), megabytes_a_second * 1_000_000);
+        let endpoint = |hangs| -> Endpoint {
+            let pipe = Pipe { open: open.clone(), rate, hangs, large: large.clone() };
+            (Arc::new(pipe), Arc::new(Fake(Arc::default(), SOUND)))
+        };
+        let client = async |_| {
+            let store = Failover::new([first_hangs, false, false].map(endpoint).into());
+            store.put("a", bytes.clone()).await.unwrap();
+        };
+        futures::future::join_all((0..clients).map(&client)).await;
+        (large.load(Ordering::Relaxed), start.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sample_tells_a_gateway_that_hangs_from_a_busy_store() {
+        assert_eq!(store_large_objects(1, 1000, true).await, (2, 9));
+        for rate in [1000, 500, 250, 120] {
+            assert_eq!(store_large_objects(96, rate, false).await.0, 96);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_cluster_claims_a_store_that_has_one_gateway_left() {
+        let (store, spawner) = (failover(&[FROZEN, SOUND, DEAD]), Arc::new(crate::InlineSpawner));
+        let snapshots = crate::Snapshots::new(Arc::new(store), spawner, Default::default());
+        snapshots.claim(epochwright_engine::Secret::PUBLIC).await.unwrap();
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_slow_answer_is_still_taken() {
         let slow = BACKEND.hedge_delay * 10;
         let store = failover(&[Some(slow), DEAD, FROZEN]);
         let start = Instant::now();
-        let missing = Error::Missing { object: "a".to_owned() };
+        let missing = Error::Doubted { object: "a".to_owned() };
         assert_eq!(store.get("a", Part::Last(1)).await, Err(missing));
         assert_eq!(start.elapsed(), slow);
     }
@@ -496,9 +611,7 @@ mod tests {
         }
     }
 
-    /// A known issue: see journal/bugs/K45.md.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "one gateway's denial was believed")]
     async fn a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen() {
         let whole = Arc::<MemoryStore>::default();
         whole.put("a", "1".into()).await.unwrap();

@@ -19,6 +19,7 @@ use super::index::{self, stored_name};
 use super::{Backup, BackupError, Backups, RESTORE_GAP, Sizes, sizes};
 use crate::manifest::{Contents, Manifest};
 use crate::name::{ObjectName, without_put_number};
+use crate::store::SAMPLE;
 use crate::{Error, Part, Snapshots, claim, parity};
 
 /// The object that holds the restored cluster's [`RestorePoint`], until its log does.
@@ -125,7 +126,7 @@ fn manifests(
 }
 
 fn refuse_all_but(present: &Sizes, ours: &BTreeSet<String>) -> Result<(), BackupError> {
-    match present.keys().find(|name| !ours.contains(without_put_number(name))) {
+    match present.keys().find(|name| *name != SAMPLE && !ours.contains(without_put_number(name))) {
         Some(object) => Err(BackupError::StoreInUse { object: object.clone() }),
         None => Ok(()),
     }
