@@ -54,9 +54,10 @@ pub(crate) fn run(args: Args, application: &Arc<dyn Application>) -> anyhow::Res
     })
 }
 
-/// Keeps the cluster quiesced until the process ends.
+/// Keeps the cluster quiesced until the process ends, or another version takes over.
 pub(crate) fn drain(args: ClusterArgs) -> anyhow::Result<()> {
     args.run(async |cluster| {
+        let version = cluster.control.borrow().version();
         let holding = async {
             let quiesced = timeout(TUNING.upgrade.timeout, cluster.next_cut(|it| it.quiesced));
             quiesced.await.context("the workers did not reach a checkpoint; see their logs")?;
@@ -64,7 +65,10 @@ pub(crate) fn drain(args: ClusterArgs) -> anyhow::Result<()> {
                 "{QUIESCED}, and calls are waiting. They can now be stopped, and any \
                  version started. To let them continue instead, end this command."
             );
-            std::future::pending().await
+            // If it went on, it would drain this version again after the cluster has gone back to it.
+            cluster.wait_for(|control| control.version() != version).await;
+            eprintln!("Another version has taken over, so the drain has ended.");
+            Ok(())
         };
         cluster.while_draining(holding).await
     })
@@ -147,7 +151,8 @@ impl Cluster {
         };
         let relaunched =
             async { spawn_blocking(move || relaunch::request(&dir, request.to)).await? };
-        tokio::try_join!(self.hand_over(request), relaunched).map(drop)
+        let both = async { tokio::try_join!(self.hand_over(request), relaunched).map(drop) };
+        self.reporting_stalls(both).await
     }
 
     /// Repeats `request` until the new version has made a cut, or has refused.

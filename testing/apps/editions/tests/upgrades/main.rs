@@ -194,3 +194,13 @@ fn a_cluster_that_was_stopped_under_load_starts_with_another_version() {
     rig.cluster.start_again(OPTIONS).unwrap();
     assert!(matches!(load.finish()[..], [(1, _), (2, _)]));
 }
+
+#[test]
+fn a_drain_that_was_left_running_does_not_stop_its_version_again() {
+    let rig = Rig::start();
+    let drain = rig.hold();
+    rig.upgrade("second").unwrap();
+    drain.finish().unwrap();
+    rig.upgrade("first").unwrap();
+    assert_eq!(rig.client.add("1", "ada"), (1, 1));
+}
