@@ -57,28 +57,3 @@ def test_a_row_runs_once_however_it_is_spelled_or_typed(tmp_path: Path) -> None:
         found = {key: client.entity("book", key).get() for key in expected}
     assert found == expected
     assert "2 refused" in saved and "id_reused" in saved
-
-
-def test_a_row_that_could_mean_two_things_is_refused(tmp_path: Path) -> None:
-    app, file = tmp_path / "app.py", tmp_path / "a.csv"
-    app.write_text(SOURCE.format(amount="int"))
-    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
-
-        def load(job: str, text: str, *more: str) -> bool:
-            file.write_text(text)
-            options = ["--name", job, "--entity", "book", "--function", "pay", *more]
-            return run("import", app, file, "--dir", cluster.folder, *options).returncode == 0
-
-        def load_ids(*ids: str) -> bool:
-            rows = "".join(f"{it},ids,5\n" for it in ids)
-            return load("ids", f"ref,key,amount\n{rows}", "--id", "ref")
-
-        assert load_ids("007", "9") and load_ids("007") and load_ids("008")
-        assert not load_ids("7", "10") and not load_ids("9.00")
-        assert load_ids("007", "7")
-        assert client.entity("book", "ids").get() == ["5||007", "5||9", "5||008", "5||10", "5||7"]
-
-        assert not load("last", 'key,amount,note\ncy,1,"vinyl\ncy,2,tape\ncy,4,vinyl 12"\n')
-        assert not load("middle", 'key,note,amount\ncy,"vinyl,1\ncy,vinyl 12",4\n')
-        assert load("address", 'key,amount,note\ncy,1,"1 Elm St\nSalem, OR, USA"\n')
-        assert client.entity("book", "cy").get() == ["1|1 Elm St\nSalem, OR, USA|"]

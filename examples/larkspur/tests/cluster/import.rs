@@ -209,3 +209,29 @@ fn rows_run_once_and_in_order_although_the_import_and_a_worker_are_killed() {
     assert_eq!(balance(&client, "till"), 300 * ROUNDS);
     assert!((0..100).all(|n| balance(&client, &format!("w{n}")) == 0));
 }
+
+#[test]
+fn a_row_that_could_mean_two_things_is_refused() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    let load = |name: &str, rows: &str| {
+        import(dir.path(), "a.csv", rows.as_bytes(), &format!("{DEPOSITS} {name}")).0
+    };
+    let load_ids = |ids: &[&str]| {
+        let rows = String::from_iter(ids.iter().map(|id| format!("{id},bo,5\n")));
+        load("ids --id ref", &format!("ref,key,amount\n{rows}"))
+    };
+    assert!(load_ids(&["007", "9"]) && load_ids(&["007"]) && load_ids(&["008"]));
+    assert!(!load_ids(&["7", "10"]) && !load_ids(&["9.00"]));
+    assert_eq!(balance(&client, "bo"), 20);
+    assert!(load_ids(&["007", "7"]));
+    assert_eq!(balance(&client, "bo"), 25);
+
+    assert!(!load(
+        "a --ignore note",
+        "key,amount,note\ncy,1,\"vinyl\ncy,2,tape\ncy,4,vinyl 12\"\n"
+    ));
+    assert!(!load("b --ignore note", "key,note,amount\ncy,\"vinyl,1\ncy,vinyl 12\",4\n"));
+    assert!(load("c --ignore note", "key,amount,note\ncy,8,\"1 Elm St\nSalem, OR, USA\"\n"));
+    assert_eq!(balance(&client, "cy"), 8);
+}

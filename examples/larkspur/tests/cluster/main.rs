@@ -11,6 +11,7 @@ mod import;
 mod leave_kafka;
 mod memory;
 mod nginx;
+mod overlap;
 mod power_cuts;
 mod profiles;
 mod purge;
