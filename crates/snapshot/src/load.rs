@@ -207,8 +207,9 @@ fn hashed_for<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &Segment> {
 }
 
 fn wanted_by<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &[Segment]> {
-    let wanted =
-        stacks.iter().filter(|(kind, _)| !is_hashed::<S>(**kind) && **kind != kind::SPARE_IDS);
+    let wanted = stacks.iter().filter(|(kind, _)| {
+        !is_hashed::<S>(**kind) && (S::TAKES_REPLIES || **kind != kind::SPARE_IDS)
+    });
     wanted.map(|(_, stack)| stack.as_slice())
 }
 

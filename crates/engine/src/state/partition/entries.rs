@@ -42,6 +42,8 @@ impl Partition {
             }
             [OUTBOX, key @ ..] => self.event_outbox.restore(key, Some(value))?,
             [REPLY | EXPIRING, id @ ..] => self.record_reply(self.hash_id(id), id, value),
+            // A load that has every reply needs no spare IDs.
+            [crate::kind::SPARE_IDS, _] => {}
             _ => return Err(Malformed("snapshot key")),
         }
         Ok(())
