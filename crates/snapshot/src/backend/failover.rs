@@ -511,10 +511,18 @@ mod tests {
 
     /// A gateway whose open uploads share a rate with all others. It may hang on large ones.
     struct Pipe {
-        open: Arc<Arc<()>>,
+        open: Arc<AtomicUsize>,
         rate: usize,
         hangs: bool,
         large: Arc<AtomicUsize>,
+    }
+
+    struct Share<'a>(&'a AtomicUsize);
+
+    impl Drop for Share<'_> {
+        fn drop(&mut self) {
+            self.0.fetch_sub(1, Ordering::Relaxed);
+        }
     }
 
     #[async_trait]
@@ -524,10 +532,11 @@ mod tests {
                 self.large.fetch_add(1, Ordering::Relaxed);
                 sleep(if self.hangs { FROZEN } else { SOUND }.unwrap()).await;
             }
-            let (share, mut sent) = (Arc::clone(&*self.open), 0);
+            self.open.fetch_add(1, Ordering::Relaxed);
+            let (_share, mut sent) = (Share(&self.open), 0);
             while sent < bytes.len() {
                 sleep(Duration::from_millis(20)).await;
-                sent += self.rate / 50 / (Arc::strong_count(&share) - 1);
+                sent += self.rate / 50 / self.open.load(Ordering::Relaxed);
             }
             Ok(())
         }
@@ -552,7 +561,7 @@ mod tests {
         first_hangs: bool,
     ) -> (usize, u64) {
         let (open, large, start) =
-            (Arc::<Arc<()>>::default(), Arc::<AtomicUsize>::default(), Instant::now());
+            (Arc::<AtomicUsize>::default(), Arc::<AtomicUsize>::default(), Instant::now());
         let (bytes, rate) = (Bytes::from(vec![0; 70_000_000]), megabytes_a_second * 1_000_000);
         let endpoint = |hangs| -> Endpoint {
             let pipe = Pipe { open: open.clone(), rate, hangs, large: large.clone() };

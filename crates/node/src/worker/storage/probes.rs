@@ -27,7 +27,10 @@ impl Storage {
         move || {
             let store = Arc::clone(&store);
             let asking = runtime.spawn(async move {
-                !store.get("probe", Part::Last(1)).await.is_err_and(|error| error.believed().is_transient())
+                !store
+                    .get("probe", Part::Last(1))
+                    .await
+                    .is_err_and(|error| error.believed().is_transient())
             });
             asking.map(|answered| answered.unwrap_or(false)).boxed()
         }
