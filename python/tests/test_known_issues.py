@@ -34,7 +34,8 @@ def import_deposits(cluster: Cluster, name: str, rows: str, *more: str) -> bool:
     file = cluster.folder.with_name(f"{name}.csv")
     file.write_text(rows)
     options = ["--name", name, "--entity", "wallet", "--function", "deposit", *more]
-    return run("import", LARKSPUR, file, "--dir", cluster.folder, *options).returncode == 0
+    options += ["--gateways", cluster.gateways[0]]
+    return run("import", LARKSPUR, file, *options).returncode == 0
 
 
 def balance(cluster: Cluster, key: str) -> Any:
@@ -42,7 +43,7 @@ def balance(cluster: Cluster, key: str) -> Any:
         return client.entity("wallet", key).get()["balance"]
 
 
-@known_issue("W55: the IDs of commit fb3f8a36 cannot be listed")
+@known_issue("W55: a gateway cannot list the IDs of commit fb3f8a36")
 def test_an_edited_row_that_an_earlier_release_ran_does_not_run_again(wallets: Cluster) -> None:
     # What an `import` of commit fb3f8a36 sends for the row `ada,5`.
     for name in "kept", "edited":

@@ -58,6 +58,7 @@ mod policy;
 mod progress;
 mod purge;
 mod reply_lookup;
+mod request_ids;
 mod scrub;
 mod segment;
 mod select;

@@ -70,6 +70,8 @@ struct Draft {
     arguments: Box<RawValue>,
     /// What the record itself gives as its identity.
     id: Option<String>,
+    /// Why it must not start. Commit fb3f8a36 accepted such records, so it may have run all the same.
+    flaw: Option<Problem>,
 }
 
 /// A line of a batch.
@@ -124,9 +126,6 @@ impl Mapping {
             let call: WholeCall = serde_json::from_str(json.get()).map_err(|error| {
                 bad_record(format!("without --function, it must be a whole call: {error}"))
             })?;
-            if call.id.as_deref() == Some("") {
-                return Err(bad_record("its `id` is empty"));
-            }
             let entity = call.entity.or_else(|| self.entity.clone());
             let key = call.key.or_else(|| outer_key.map(String::from));
             return Ok(Draft {
@@ -134,6 +133,7 @@ impl Mapping {
                 key: key.ok_or_else(|| bad_record("it has no `key`"))?,
                 function: call.function,
                 arguments: canonical(call.args.map_or("{}", RawValue::get).as_bytes())?,
+                flaw: (call.id.as_deref() == Some("")).then(|| bad_record("its `id` is empty")),
                 id: call.id,
             });
         };
@@ -155,7 +155,14 @@ impl Mapping {
             members.remove(name);
         }
         let arguments = canonical(&serde_json::to_vec(&members).map_err(bad_record)?)?;
-        Ok(Draft { entity: entity.clone(), key, function: function.clone(), arguments, id })
+        Ok(Draft {
+            entity: entity.clone(),
+            key,
+            function: function.clone(),
+            arguments,
+            id,
+            flaw: None,
+        })
     }
 }
 
@@ -173,6 +180,9 @@ impl Draft {
 
     /// `place` identifies the record, unless it has an identity of its own.
     fn into_call(self, job: &str, place: impl FnOnce(&Self) -> String) -> Result<Call, Problem> {
+        if let Some(flaw) = self.flaw {
+            return Err(flaw);
+        }
         let id = format!("{job}:{}", self.own_id().unwrap_or_else(|| place(&self)));
         let call = Call::new(&self.entity, &self.key, &self.function, &self.arguments);
         Ok(call.map_err(bad_record)?.with_id(id))

@@ -193,37 +193,48 @@ impl Table {
     }
 
     pub(super) fn draft(&self, row: &Row, mapping: &Mapping) -> Result<Draft, Problem> {
+        let flaw = self.flaw(row, mapping).map(bad_record);
+        match self.draft_of(&row.cells, mapping) {
+            Ok(draft) => Ok(Draft { flaw, ..draft }),
+            Err(problem) => Err(flaw.unwrap_or(problem)),
+        }
+    }
+
+    /// Why its cells may not be those that its author meant.
+    fn flaw(&self, row: &Row, mapping: &Mapping) -> Option<String> {
         if !row.is_well_quoted {
-            return Err(bad_record(
-                "a cell goes on after its closing quote; put it all in quotes, and double those inside",
+            let advice = "put it all in quotes, and double those inside";
+            return Some(format!("a cell goes on after its closing quote; {advice}"));
+        }
+        if !self.has_right_width(&row.cells) {
+            return Some(format!(
+                "it has {} cells, and the header {}",
+                row.cells.len(),
+                self.header.len()
             ));
         }
         // Two stray quotes make one cell of the rows between them, and that is valid CSV.
         let lines = row.more_lines.split(|it| *it == b'\n');
-        if let Some((line, _)) =
-            (row.line + 1..).zip(lines).find(|(_, it)| self.is_row(it, mapping))
-        {
-            return Err(bad_record(format!(
-                "line {line} could be a row, but is inside this row's quotes; remove them, or if it \
-                 belongs to the cell, use NDJSON"
-            )));
-        }
-        self.draft_of(&row.cells, mapping)
+        let (line, _) = (row.line + 1..).zip(lines).find(|(_, it)| self.is_row(it, mapping))?;
+        let advice = "remove them, or if it belongs to the cell, use NDJSON";
+        Some(format!("line {line} could be a row, but is inside this row's quotes; {advice}"))
+    }
+
+    /// A separator too many or too few moves the cells after it, even if the last ones are empty.
+    fn has_right_width(&self, row: &ByteRecord) -> bool {
+        let width = self.header.len();
+        row.len() <= width && (row.len()..width).all(|it| self.unnamed.contains(&it))
     }
 
     fn is_row(&self, line: &[u8], mapping: &Mapping) -> bool {
         let line = Vec::from_iter(line.iter().copied().filter(|it| !b"\"\r".contains(it)));
-        let cells = line.splitn(self.header.len(), |it| *it == self.delimiter);
-        !is_blank(&line) && self.draft_of(&cells.collect(), mapping).is_ok()
+        let cells = line.splitn(self.header.len(), |it| *it == self.delimiter).collect();
+        self.has_right_width(&cells) && self.draft_of(&cells, mapping).is_ok()
     }
 
     fn draft_of(&self, row: &ByteRecord, mapping: &Mapping) -> Result<Draft, Problem> {
-        let width = self.header.len();
-        // A separator too many or too few moves the cells after it, even if the last ones are empty.
-        if row.len() > width || (row.len()..width).any(|it| !self.unnamed.contains(&it)) {
-            return Err(bad_record(format!("it has {} cells, and the header {width}", row.len())));
-        }
-        if self.unnamed.iter().any(|column| row.get(*column).is_some_and(|it| !is_blank(it))) {
+        let mut spare = self.unnamed.iter().copied().chain(self.header.len()..row.len());
+        if spare.any(|column| row.get(column).is_some_and(|it| !is_blank(it))) {
             return Err(bad_record("a cell is in a column without a name; is a quote missing?"));
         }
         if *row == self.header {
@@ -261,6 +272,6 @@ impl Table {
         json.push('}');
         let [entity, function] =
             [&mapping.entity, &mapping.function].map(|it| it.clone().unwrap_or_default());
-        Ok(Draft { entity, key, function, arguments: canonical(json.as_bytes())?, id })
+        Ok(Draft { entity, key, function, arguments: canonical(json.as_bytes())?, id, flaw: None })
     }
 }

@@ -143,7 +143,7 @@ impl ClusterArgs {
     }
 }
 
-fn worker_in(dir: &Path) -> anyhow::Result<Process> {
+pub(crate) fn worker_in(dir: &Path) -> anyhow::Result<Process> {
     Manifest::running(dir)?.with_role(Role::Worker).next().cloned().context("it has no workers")
 }
 

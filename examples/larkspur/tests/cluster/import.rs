@@ -235,3 +235,45 @@ fn a_row_that_could_mean_two_things_is_refused() {
     assert!(load("c --ignore note", "key,amount,note\ncy,8,\"1 Elm St\nSalem, OR, USA\"\n"));
     assert_eq!(balance(&client, "cy"), 8);
 }
+
+#[test]
+fn a_row_that_an_earlier_release_ran_is_neither_run_again_nor_called_malformed() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    let load = |name: &str, rows: &str| {
+        import(dir.path(), "a.csv", rows.as_bytes(), &format!("{DEPOSITS} {name}"))
+    };
+    // What an `import` of commit fb3f8a36 sends for the row `ada,5`.
+    let id = "46ddecad8395f0bec788beb973646f31:1";
+    for id in [&format!("edited:{id}"), &format!("wide:{id}"), "own:id:007"] {
+        client.commit(&format!("import:{id}"), "wallet/ada/deposit", r#"{"amount": 5}"#);
+    }
+    for _ in 0..2 {
+        assert!(load("edited", "key,amount\nada,50\n").1.contains("lacks a row"));
+        assert!(load("own --id ref", "ref,key,amount\n7,ada,5\n").1.contains("`007`"));
+        let (_, said) = load("wide", "key,amount\nada,5,\nada,6,\n");
+        assert!(said.contains("1 committed (1 of") && said.contains("line 3"), "{said}");
+    }
+    assert!(load("wide", "key,amount\nada,5\nada,6\n").0);
+    assert_eq!(balance(&client, "ada"), 21);
+}
+
+#[test]
+fn an_aborted_row_stays_aborted_when_it_is_respelled() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    for (round, to) in ["12.50", "12.5"].into_iter().enumerate() {
+        let rows = format!("key,to,amount\nada,{to},5\n");
+        assert!(
+            !import(
+                dir.path(),
+                "a.csv",
+                rows.as_bytes(),
+                "--entity wallet --function transfer --name a"
+            )
+            .0
+        );
+        client.commit(&round.to_string(), "wallet/ada/deposit", r#"{"amount": 10}"#);
+    }
+    assert_eq!(balance(&client, "ada"), 20);
+}

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::hash::Hash;
+use std::path::Path;
 
 use anyhow::Context;
 use epochwright_client::{Call, Client, Error, Outcome};
@@ -10,7 +11,9 @@ use epochwright_engine::imports;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
+use super::rewritten::{is_fragile, is_numeric};
 use super::row_id::RowId;
+use super::unnoted;
 use crate::intake::OWN_ID;
 use crate::intake::sender::{is_reused, patiently};
 use crate::tuning::TUNING;
@@ -63,6 +66,8 @@ pub(super) struct History {
     pages: usize,
     /// Each ID that a run may have sent, with its row's spelling unless it is withdrawn.
     pub(super) noted: HashMap<RowId, Option<u64>>,
+    /// Used IDs that the store has shown.
+    pub(super) listed: Vec<RowId>,
     aborted: HashSet<RowId>,
     pub(super) has_own_ids: bool,
     pub(super) fragile_ids: HashSet<String>,
@@ -70,8 +75,8 @@ pub(super) struct History {
 
 impl History {
     pub(super) fn new(client: Client, job: String) -> Self {
-        let (noted, aborted, fragile_ids) = Default::default();
-        Self { client, job, pages: 0, noted, aborted, has_own_ids: false, fragile_ids }
+        let (noted, listed, aborted, fragile_ids) = Default::default();
+        Self { client, job, pages: 0, noted, listed, aborted, has_own_ids: false, fragile_ids }
     }
 
     /// Reads the notes that are new.
@@ -84,6 +89,22 @@ impl History {
             }
             self.take_page(&text)?;
         }
+    }
+
+    /// Commit fb3f8a36 left no notes, and only the store can list its IDs. So if there are no notes yet,
+    /// this reads the store of the cluster in `dir`.
+    pub(super) async fn list_unnoted(&mut self, dir: &Path) -> anyhow::Result<()> {
+        self.catch_up().await?;
+        if !self.noted.is_empty() || self.has_own_ids {
+            return Ok(());
+        }
+        let ids = unnoted::stored_ids(dir, &format!("{}:", self.job)).await?;
+        self.listed = ids.iter().filter_map(|it| RowId::parse(it)).collect();
+        let own = || ids.iter().filter_map(|it| it.strip_prefix(OWN_ID));
+        let fragile = own().filter(|it| is_numeric(it) && is_fragile(it));
+        let mut notes = Vec::from_iter(fragile.map(|it| Note::Fragile(it.into())));
+        notes.extend((own().next().is_some() && self.listed.is_empty()).then_some(Note::OwnIds));
+        self.insist_on(&notes).await
     }
 
     fn take_page(&mut self, text: &str) -> anyhow::Result<()> {
@@ -117,7 +138,11 @@ impl History {
     pub(super) async fn note_aborts(&mut self, requests: &[String]) -> anyhow::Result<()> {
         let ids = requests.iter().filter_map(|it| RowId::parse(it.get(self.job.len() + 1..)?));
         let notes = Vec::from_iter(ids.filter(|it| !self.aborted.contains(it)).map(Note::Aborted));
-        while !self.note(&notes).await? {
+        self.insist_on(&notes).await
+    }
+
+    async fn insist_on(&mut self, notes: &[Note]) -> anyhow::Result<()> {
+        while !self.note(notes).await? {
             self.catch_up().await?;
         }
         Ok(())

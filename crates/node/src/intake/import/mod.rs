@@ -141,7 +141,12 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let mut ticks = tokio::time::interval_at((began + interval).into(), interval);
         let (mut history, mut aborted) = (History::new(client.clone(), job.clone()), Vec::new());
         let plan = {
-            let mut planning = pin!(Plan::make(&mut history, &source));
+            let mut planning = pin!(async {
+                if let Some(dir) = &cluster.gateways.dir {
+                    history.list_unnoted(dir).await?;
+                }
+                Plan::make(&mut history, &source).await
+            });
             loop {
                 tokio::select! {
                     plan = &mut planning => break plan.context(unreadable.clone())?,

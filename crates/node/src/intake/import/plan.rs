@@ -20,7 +20,7 @@ pub(super) struct Plan {
     rows: std::vec::IntoIter<Entry>,
     /// Why no row may start. Only the rows that have their replies then have numbers.
     halt: Option<String>,
-    /// In a halt, the rows' own IDs that have their replies.
+    /// The own IDs that have their replies, among those of the rows that may not start.
     finished: HashSet<String>,
     /// The rows' own IDs that may be earlier ones in another form, each with that one.
     suspects: HashMap<String, String>,
@@ -30,6 +30,8 @@ pub(super) struct Plan {
 pub(super) struct Entry {
     pub(super) hash: Hash,
     spelling: u64,
+    /// A flawed row only keeps an ID under which it has run.
+    may_start: bool,
     pub(super) number: Option<u32>,
 }
 
@@ -56,6 +58,7 @@ impl Plan {
         let suspects = rewritten::suspects(history, &numeric_ids).await?;
         let absent = number_from_notes(history, &mut rows).await?;
         let mut unclaimed = unnoted::used_ids(history, &rows).await?;
+        unclaimed.extend(history.listed.iter().filter(|it| !history.noted.contains_key(it)));
         unclaimed.extend(history.close_withdrawn().await?);
         unnoted::adopt(history, source, &mut unclaimed, &mut rows).await?;
         let mut notes = Vec::from_iter(rows.iter().filter_map(|row| {
@@ -80,16 +83,16 @@ impl Plan {
             }
             None => None,
         };
+        let (mut drafts, mut own_ids) = (source.rows()?, Vec::new());
+        while has_own_ids && let Some(draft) = drafts.next_draft()? {
+            own_ids.extend(draft.own_id().filter(|_| halt.is_some() || draft.flaw.is_some()));
+        }
+        let finished = history.used(own_ids).await?;
         if halt.is_some() {
-            let finished = history.used(rows.iter().filter_map(Entry::id)).await?;
+            let used = history.used(rows.iter().filter_map(Entry::id)).await?;
             for row in &mut rows {
-                row.number = row.id().filter(|it| finished.contains(it)).map(|it| it.number);
+                row.number = row.id().filter(|it| used.contains(it)).map(|it| it.number);
             }
-            let (mut drafts, mut own_ids) = (source.rows()?, Vec::new());
-            while has_own_ids && let Some(draft) = drafts.next_draft()? {
-                own_ids.extend(draft.own_id());
-            }
-            let finished = history.used(own_ids).await?;
             return Ok(Some(Self { rows: rows.into_iter(), halt, finished, suspects }));
         }
         if !withdrawals.is_empty() {
@@ -104,18 +107,18 @@ impl Plan {
         Ok(history.note(&notes).await?.then(|| Self {
             rows: rows.into_iter(),
             halt,
-            finished: HashSet::new(),
+            finished,
             suspects,
         }))
     }
 
     /// It must be given each well-formed row, in order.
-    pub(super) fn call(&mut self, job: &str, draft: Draft) -> Result<Call, Problem> {
+    pub(super) fn call(&mut self, job: &str, mut draft: Draft) -> Result<Call, Problem> {
         let row = draft.id.is_none().then(|| self.rows.next().expect("the copy does not change"));
         let id = row.and_then(|it| it.id());
-        if let (Some(reason), None) = (&self.halt, id)
-            && !draft.own_id().is_some_and(|it| self.finished.contains(&it))
-        {
+        if id.is_some() || draft.own_id().is_some_and(|it| self.finished.contains(&it)) {
+            draft.flaw = None;
+        } else if let (Some(reason), None) = (&self.halt, &draft.flaw) {
             return Err(Problem { code: REUSED.into(), message: reason.clone() });
         }
         if let Some(earlier) = draft.id.as_ref().and_then(|it| self.suspects.get(it)) {
@@ -137,7 +140,7 @@ fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool, HashSet<String>
         has_own_ids |= draft.id.is_some();
         if draft.id.is_none() {
             let (hash, spelling) = (row_id::hash(&draft), row_id::spelling(&draft));
-            entries.push(Entry { hash, spelling, number: None });
+            entries.push(Entry { hash, spelling, may_start: draft.flaw.is_none(), number: None });
         }
         numeric_ids.extend(draft.id.filter(|it| rewritten::is_numeric(it)));
     }
@@ -167,10 +170,11 @@ async fn number_from_notes(history: &History, rows: &mut [Entry]) -> anyhow::Res
 }
 
 /// One of the `unclaimed` IDs that committed, and that no row accounts for. A row that differs only in
-/// spelling does: it gets that ID, under which the cluster refuses it.
+/// spelling does: it gets that ID, under which the cluster refuses it. It gets an aborted row's ID too, since
+/// an abort is final.
 async fn missing(
     history: &History,
-    unclaimed: HashSet<RowId>,
+    mut unclaimed: HashSet<RowId>,
     rows: &mut [Entry],
 ) -> anyhow::Result<Option<RowId>> {
     let hashes = HashSet::<Hash>::from_iter(unclaimed.iter().map(|it| it.hash));
@@ -178,10 +182,16 @@ async fn missing(
     for row in rows.iter_mut().rev().filter(|it| it.number.is_none() && hashes.contains(&it.hash)) {
         alike.entry(row.hash).or_default().push(row);
     }
-    let mut committed = history.committed(Vec::from_iter(unclaimed));
+    let mut committed = history.committed(unclaimed.iter().copied().collect());
     while let Some(id) = committed.try_next().await? {
         let Some(row) = alike.get_mut(&id.hash).and_then(Vec::pop) else { return Ok(Some(id)) };
         row.number = Some(id.number);
+        unclaimed.remove(&id);
+    }
+    for aborted in unclaimed {
+        if let Some(row) = alike.get_mut(&aborted.hash).and_then(Vec::pop) {
+            row.number = Some(aborted.number);
+        }
     }
     Ok(None)
 }
@@ -194,7 +204,7 @@ fn number_new_rows(history: &History, rows: &mut [Entry], notes: &mut Vec<Note>)
         Note::Aborted(_) | Note::OwnIds | Note::Fragile(_) => None,
     }));
     let mut last = HashMap::<Hash, u32>::new();
-    for row in rows.iter_mut().filter(|it| it.number.is_none()) {
+    for row in rows.iter_mut().filter(|it| it.number.is_none() && it.may_start) {
         let last = last.entry(row.hash).or_default();
         let mut ids = (*last + 1..).map(|number| RowId { hash: row.hash, number });
         let id = ids.find(|it| !taken.contains(it) && !history.noted.contains_key(it));

@@ -2,20 +2,44 @@
 //! Commit fb3f8a36 left no notes at all.
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
+use anyhow::Context;
 use epochwright_client::Call;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{sleep, timeout};
 
 use super::history::History;
 use super::plan::Entry;
 use super::row_id::{Hash, RowId};
 use super::source::Source;
+use crate::remote::{Addresses, Cluster, with_retries, worker_in};
 use crate::tuning::TUNING;
 
 /// How many numbers past a hash's rows are tried, for a small file or once any unnoted ID has turned up.
 /// A row that was refused took a number too, and may have been fixed since.
 const REACH: u32 = 16;
 const SMALL_FILE_ROWS: usize = 1000;
+
+/// The rest of each answered ID that begins with `prefix`. Like all of an import, it waits while the cluster is down.
+pub(super) async fn stored_ids(dir: &Path, prefix: &str) -> anyhow::Result<Vec<String>> {
+    loop {
+        let listing = async {
+            let addresses = Addresses::of(&worker_in(dir)?)?;
+            let cluster =
+                timeout(TUNING.remote.connect_timeout, Cluster::connect(&addresses)).await??;
+            let (snapshots, pinned) = (cluster.snapshots().await?, cluster.pin_checkpoint().await?);
+            let ids = with_retries(|| snapshots.request_ids(&pinned.checkpoint, prefix)).await;
+            pinned.lease.release().await;
+            anyhow::Ok(ids)
+        };
+        match listing.await {
+            Ok(ids) => return ids.context("cannot find out which rows have run"),
+            Err(error) => eprintln!("Still trying: {error:#}."),
+        }
+        sleep(TUNING.remote.progress_interval).await;
+    }
+}
 
 /// The unnoted IDs that are used, among those that the rows without a number could have had.
 pub(super) async fn used_ids(history: &History, rows: &[Entry]) -> anyhow::Result<HashSet<RowId>> {
