@@ -43,8 +43,8 @@ pub(crate) struct Erasure {
     field: FieldId,
 }
 
-/// The places where a checkpoint may hold something to erase.
-pub struct Leftovers(Vec<(TypeTag, Vec<Place>)>);
+/// The places where a checkpoint may hold something to erase, by type, and whether each type is live.
+pub struct Leftovers(Vec<(TypeTag, Vec<Place>, bool)>);
 
 struct Place {
     id: FieldId,
@@ -59,12 +59,12 @@ impl Place {
     }
 
     /// How many values and entries are to be erased here.
-    fn count(&self, row: &Row) -> usize {
+    fn count(&self, row: &Row, keeps_mark: bool) -> usize {
         let has = |id| row.large(id).is_some() || small_fields(&row.small).any(|it| it.0 == id);
         match &self.later {
             Some(later) => usize::from(has(self.id) && later.iter().any(|id| has(*id))),
             None => {
-                let is_marked = matches!(row.get(self.id), Value::Small(ERASED));
+                let is_marked = keeps_mark && matches!(row.get(self.id), Value::Small(ERASED));
                 usize::from(has(self.id) && !is_marked) + row.maps().len(self.id)
             }
         }
@@ -80,24 +80,30 @@ impl Leftovers {
             let places = places.filter(|it| it.later.as_ref().is_none_or(|ids| !ids.is_empty()));
             let own = [NOTED, TIMERS, AWAITED].into_iter().filter(|_| !of.is_live());
             let own = own.map(|id| Place { id, later: None });
-            (Catalog::tag(&of.stored), Vec::from_iter(places.chain(own)))
+            (Catalog::tag(&of.stored), Vec::from_iter(places.chain(own)), of.is_live())
         });
-        let types = Vec::from_iter(types.filter(|(_, places)| !places.is_empty()));
+        let types = Vec::from_iter(types.filter(|(_, places, _)| !places.is_empty()));
         (!types.is_empty()).then_some(Self(types))
     }
 
     /// As if each of these types had dropped that field.
     #[cfg(feature = "testing")]
     pub(crate) fn dropped<'a>(types: impl Iterator<Item = &'a str>, id: FieldId) -> Self {
-        Self(types.map(|name| (Catalog::tag(name), vec![Place { id, later: None }])).collect())
+        Self(
+            types.map(|name| (Catalog::tag(name), vec![Place { id, later: None }], true)).collect(),
+        )
     }
 
     /// The records of input that erase all that these partitions hold. Each is a little work.
     pub fn erasures(&self, partitions: &[Partition]) -> Vec<Vec<u8>> {
         let (mut records, mut record, mut work) = (Vec::new(), BatchWriter::new(ERASER), 0);
         for (key, row) in partitions.iter().flat_map(Partition::rows) {
-            let Some((_, places)) = self.0.iter().find(|it| it.0 == key.tag()) else { continue };
-            for (place, count) in places.iter().map(|place| (place, place.count(&row))) {
+            let Some((_, places, is_live)) = self.0.iter().find(|it| it.0 == key.tag()) else {
+                continue;
+            };
+            let keeps_marks = *is_live || key.name().is_empty();
+            for (place, count) in places.iter().map(|place| (place, place.count(&row, keeps_marks)))
+            {
                 let at_once = TUNING.state.erased_at_once;
                 for _ in 0..count.div_ceil(at_once) {
                     Erasure { entity: key.bytes().into(), field: place.id }.write(&mut record);
@@ -138,7 +144,9 @@ impl Erasure {
         let live = of.iter().flat_map(|of| &of.parts).filter(|field| field.is_live());
         let place = live.flat_map(|field| Place::all_of(field, true)).find(|it| it.id == id);
         let (place, old) = (place.unwrap_or(Place { id, later: None }), to.read(&key));
-        if place.count(&old) == 0 || !is_data(id) && of.is_some() {
+        if place.count(&old, of.is_some() || key.name().is_empty()) == 0
+            || !is_data(id) && of.is_some()
+        {
             return;
         }
         let mut new = old.clone();
