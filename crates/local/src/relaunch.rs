@@ -5,7 +5,8 @@
 //! a time. They come last, so that none accepts a call that the workers do not know. Runners are replaced. The other
 //! nodes run no application code, and change when they next start.
 //!
-//! If a successor fails, or the command ends, the successors are stopped instead.
+//! If a successor fails, or the command ends, the successors are stopped instead. They are given up only
+//! once a gateway has shown that they have not taken over.
 
 use std::path::Path;
 
@@ -49,7 +50,7 @@ impl Relaunch<'_, '_> {
                 if let Some(failed) = self.supervisor.failed_successor() {
                     return Err(failure(failed));
                 }
-                if !caller.is_connected() {
+                if !caller.is_connected() && self.status().is_some() {
                     bail!("the upgrade command has ended");
                 }
                 // Only a gateway can tell `up` that the new version has taken over.
@@ -112,6 +113,9 @@ impl Relaunch<'_, '_> {
     /// Returns the version that goes on making cuts without the successors, once a gateway shows that.
     fn stop_successors(&mut self) -> Option<u64> {
         self.supervisor.kill_successors();
+        while self.status().is_none() && self.tick(true).is_ok() {}
+        // A gateway that has just come back is still reading the log.
+        std::thread::sleep(TUNING.startup.check_timeout);
         let epoch = || self.status().map(|status| status.epoch);
         let before = epoch();
         let goes_on = wait_until(TUNING.supervisor.abandon_timeout, || epoch() > before);

@@ -100,16 +100,23 @@ impl Cluster {
         let snapshots = self.snapshots().await?;
         let may_pin = !self.control.borrow().is_legacy();
         let stopped = async {
-            while may_pin
-                && timeout(TUNING.upgrade.stopped_after, self.next_cut(|_| true)).await.is_ok()
-            {
+            if !may_pin {
+                let saved =
+                    timeout(TUNING.remote.outage_timeout, self.checkpoint_from(self.last_epoch()));
+                let is_current = self.is_quiesced() || saved.await.is_ok();
+                ensure!(is_current, "no checkpoint has the last calls; drain the cluster first");
             }
+            while may_pin
+                && (timeout(TUNING.upgrade.stopped_after, self.next_cut(|_| true)).await.is_ok()
+                    || !self.is_quiesced())
+            {}
+            Ok(())
         };
         // Stopped workers take no fresh checkpoint, and delete none either. An earlier release
         // could not read a pin, so the check may lose its checkpoint unless that is drained.
         let (control, lease) = tokio::select! {
             pinned = self.pin_checkpoint(), if may_pin => pinned.map(|it| (it.control, Some(it.lease)))?,
-            () = stopped => (self.control.borrow().clone(), None),
+            stopped = stopped => stopped.map(|()| (self.control.borrow().clone(), None))?,
         };
         let checkpoint = control.checkpoint().context("the log was replaced")?;
         let check = check_of(application, control.schema());
@@ -162,7 +169,7 @@ impl Cluster {
         // replay their epochs.
         let is_stopped = || {
             (self.last_epoch() == first_epoch && began.elapsed() > TUNING.upgrade.stopped_after)
-                || self.control.borrow().last_cut().is_some_and(|cut| cut.quiesced)
+                || self.is_quiesced()
         };
         let record = || ControlRecord::Upgrade(Upgrade { is_stopped: is_stopped(), ..request });
         let watching = async {
@@ -198,6 +205,11 @@ impl Cluster {
             drop(self.log.append(Stream::Control, record().encode().into()));
             sleep(CLUSTER_TUNING.views.request_interval).await;
         }
+    }
+
+    /// Whether the newest checkpoint has every call that has run.
+    fn is_quiesced(&self) -> bool {
+        self.control.borrow().last_cut().is_some_and(|cut| cut.quiesced)
     }
 
     fn last_epoch(&self) -> Epoch {

@@ -204,3 +204,34 @@ fn a_drain_that_was_left_running_does_not_stop_its_version_again() {
     rig.upgrade("first").unwrap();
     assert_eq!(rig.client.add("1", "ada"), (1, 1));
 }
+
+fn signal_both(rig: &Rig, nodes: [&str; 2], name: &str) {
+    for node in nodes {
+        signal(rig.process(node).pid, name.parse().unwrap());
+    }
+}
+
+#[test]
+fn an_upgrade_is_finished_although_its_command_ends_while_no_gateway_answers() {
+    let rig = Rig::start();
+    signal_both(&rig, ["gateway-0", "gateway-1"], "SIGSTOP");
+    rig.begin_with("second", &["upgrade", "--dir", rig.cluster.dir().to_str().unwrap()])
+        .await_line("has taken over");
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    signal_both(&rig, ["gateway-0", "gateway-1"], "SIGCONT");
+    assert_eq!(rig.client.add("1", "ada"), (1, 2));
+}
+
+#[test]
+fn a_check_waits_for_the_last_calls_of_paused_workers() {
+    let rig = Rig::start_with(&[("EPOCHWRIGHT_CHECKPOINT_GAP", "1h")]);
+    annotate(&rig);
+    signal_both(&rig, ["worker-0", "worker-1"], "SIGSTOP");
+    let check = rig.begin_with(
+        "flawed",
+        &["upgrade", "--check", "--dir", rig.cluster.dir().to_str().unwrap()],
+    );
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    signal_both(&rig, ["worker-0", "worker-1"], "SIGCONT");
+    assert!(check.finish().unwrap_err().contains(COMPLAINT));
+}

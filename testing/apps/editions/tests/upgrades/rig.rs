@@ -99,11 +99,14 @@ impl Rig {
 
     /// Starts a command as for separately started nodes.
     pub(crate) fn begin(&self, edition: &str, subcommand: &str) -> Running {
+        let [log, store] =
+            ["--log", "--store"].map(|it| self.process("worker-0").option(it).unwrap());
+        self.begin_with(edition, &[subcommand, "--log", log, "--store", store])
+    }
+
+    pub(crate) fn begin_with(&self, edition: &str, words: &[&str]) -> Running {
         let mut command = Command::new(self.program(edition));
-        command.arg(subcommand).stdout(Stdio::piped()).stderr(Stdio::piped());
-        for option in ["--log", "--store"] {
-            command.args([option, self.process("worker-0").option(option).unwrap()]);
-        }
+        command.args(words).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut process = Started(command.spawn().unwrap());
         Running { said: BufReader::new(process.0.stdout.take().unwrap()).lines(), process }
     }
