@@ -12,12 +12,13 @@ use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::http::Http;
 use crate::tuning::TUNING;
 use crate::uplink::Uplink;
 use crate::{Error, Liveness, Problem};
 
 pub(crate) struct Gateways {
-    http: reqwest::Client,
+    http: Http,
     all: Vec<Gateway>,
     liveness: Liveness,
     uplink: Uplink,
@@ -49,17 +50,8 @@ impl Gateways {
             value.set_sensitive(true);
             headers.insert(AUTHORIZATION, value);
         }
-        // In HTTP/2, a few unread streams of events would take the whole window from the replies.
-        let mut http = reqwest::Client::builder().default_headers(headers).no_proxy().http1_only();
-        if let Some(file) = ca {
-            http = http.tls_certs_only(certificates(file)?);
-        } else if all.iter().all(|gateway| gateway.url.scheme() == "http") {
-            // Loading the system's certificates is slow, and a small container has none.
-            http = http.tls_certs_only([]);
-        }
-        let http = http.pool_idle_timeout(TUNING.idle_connection).build();
         Ok(Self {
-            http: http.map_err(|error| Error::Usage(root_cause(&error)))?,
+            http: Http::new(headers, ca, all.iter().all(|gateway| gateway.url.scheme() == "http"))?,
             turn: AtomicUsize::new(rand::random_range(0..all.len())),
             liveness: Liveness::new(all.len()),
             uplink: Uplink::default(),
@@ -85,7 +77,7 @@ impl Gateways {
 
     pub(crate) async fn watch(&self) -> Infallible {
         let probe = |index: usize| {
-            let request = self.http.get(self.all[index].at("/healthz")).send();
+            let request = self.http.client().get(self.all[index].at("/healthz")).send();
             async { async { request.await?.bytes().await }.await.is_ok() }
         };
         self.liveness.watch(probe).await
@@ -192,7 +184,7 @@ impl Attempt<'_> {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Response, AttemptError> {
-        let mut request = self.gateways.http.request(method, self.gateway.at(path));
+        let mut request = self.gateways.http.client().request(method, self.gateway.at(path));
         if self.is_retry {
             // Otherwise the retries of a mild overload would look like a flood.
             request = request.header("epochwright-retry", "1");
@@ -267,7 +259,7 @@ impl Attempt<'_> {
     }
 }
 
-fn certificates(file: &Path) -> Result<Vec<Certificate>, Error> {
+pub(crate) fn certificates(file: &Path) -> Result<Vec<Certificate>, Error> {
     let unusable =
         |reason: String| Error::Usage(format!("cannot trust {}: {reason}", file.display()));
     let pem = std::fs::read(file).map_err(|error| unusable(error.to_string()))?;
@@ -276,7 +268,7 @@ fn certificates(file: &Path) -> Result<Vec<Certificate>, Error> {
     all.ok_or_else(|| unusable("it holds no PEM certificates in ASCII or UTF-8".into()))
 }
 
-fn root_cause(error: &reqwest::Error) -> String {
+pub(crate) fn root_cause(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(error.source(), |&cause| cause.source());
     causes.last().map_or_else(|| error.to_string(), ToString::to_string)
 }

@@ -21,6 +21,7 @@ mod batch;
 mod call;
 mod events;
 mod gateways;
+mod http;
 mod liveness;
 mod reply;
 mod tuning;

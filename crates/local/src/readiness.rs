@@ -1,6 +1,6 @@
 //! Checks whether a starting cluster is ready.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
@@ -42,6 +42,8 @@ pub(crate) struct Owner {
 #[derive(Clone)]
 pub(crate) struct StatusClient {
     http: Client,
+    /// It may be replaced, so each request reads it anew.
+    ca: Option<PathBuf>,
     token: Option<String>,
 }
 
@@ -49,6 +51,7 @@ impl StatusClient {
     pub(crate) fn new(ca: Option<&Path>, token: Option<&str>) -> anyhow::Result<Self> {
         Ok(Self {
             http: client_trusting(ca, TUNING.startup.check_timeout)?,
+            ca: ca.map(Path::to_owned),
             token: token.map(str::to_owned),
         })
     }
@@ -58,7 +61,14 @@ impl StatusClient {
     }
 
     fn get(&self, url: &str) -> Option<String> {
-        let request = self.token.iter().fold(self.http.get(url), RequestBuilder::bearer_auth);
+        let renewed = self
+            .ca
+            .as_deref()
+            .and_then(|ca| client_trusting(Some(ca), TUNING.startup.check_timeout).ok());
+        let request = self
+            .token
+            .iter()
+            .fold(renewed.as_ref().unwrap_or(&self.http).get(url), RequestBuilder::bearer_auth);
         request.send().ok()?.error_for_status().ok()?.text().ok()
     }
 }
@@ -77,7 +87,7 @@ impl Check {
     /// Passes if a GET of `url` succeeds without a token.
     pub(crate) fn answers(node: &str, url: String) -> Self {
         let status_client =
-            StatusClient { http: http_client(TUNING.startup.check_timeout), token: None };
+            StatusClient { http: http_client(TUNING.startup.check_timeout), ca: None, token: None };
         Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
     }
 

@@ -292,3 +292,37 @@ fn a_token_from_the_environment_outlives_it() {
     fails_with(&format!("status --timeout 60s --dir {}", dir.path().display()), "unauthorized");
     assert_nowhere(&cluster, "sesame");
 }
+
+#[test]
+fn up_and_a_running_client_follow_a_change_of_the_authority() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [old_keys, new_keys] = [&old, &new].map(|it| it.path().to_str().unwrap());
+    assert!([old_keys, new_keys].iter().all(|it| succeeds(&format!("credentials --dir {it}"))));
+    let (dir, cluster) = start(&[
+        "--workers",
+        "1",
+        "--gateways",
+        "1",
+        "--partitions",
+        "4",
+        "--credentials",
+        old_keys,
+    ]);
+    let read = |keys: &str, file: &str| fs::read_to_string(format!("{keys}/{file}")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let (token, ca) = (Some(read(old_keys, "admin.token")), Some(old.path().join("ca.pem")));
+    let options = epochwright::client::Options { token, ca, ..Default::default() };
+    let client =
+        epochwright::client::Client::with_options(&cluster.manifest().gateways, options).unwrap();
+
+    fs::write(old.path().join("ca.pem"), read(old_keys, "ca.pem") + &read(new_keys, "ca.pem"))
+        .unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    for file in ["node.pem", "node.key", "gateway.pem", "gateway.key"] {
+        fs::write(old.path().join(file), read(new_keys, file)).unwrap();
+    }
+    cluster.kill("gateway-0").unwrap();
+    assert!(wait_until(Duration::from_secs(60), || runtime.block_on(client.status()).is_ok()));
+    assert!(succeeds(&format!("scale --dir {} --workers 2", dir.path().display())));
+}
