@@ -81,14 +81,14 @@ struct Source {
     /// The last backup before this time, such as "2027-01-08 14:03 UTC", 14:03:20 or "10 minutes ago".
     /// It must be at most 10 s older. Without a zone, the time is this machine's
     #[arg(long, value_name = "TIME", value_parser = moment::parse, conflicts_with = "backup", allow_hyphen_values = true)]
-    until: Option<Timestamp>,
+    until: Option<(Timestamp, String)>,
 }
 
 impl Source {
     async fn open(&self) -> anyhow::Result<(Backups, Backup)> {
         let backups = self.from.open_existing()?;
         let backup = match self.until {
-            Some(until) => open_until(&backups, until).await,
+            Some((until, _)) => open_until(&backups, until).await,
             None => backups.open(self.backup).await.map_err(Into::into),
         };
         Ok((backups, backup.with_context(|| format!("in {}", self.from))?))

@@ -8,8 +8,9 @@ use jiff::{Span, Timestamp, ZonedDateTime};
 const FORMS: &str = "write a time such as `2027-01-08T14:03:00Z`, `2027-01-08 14:03 Europe/Paris`, \
     `14:03:20`, `yesterday 2:03pm` or `10 minutes ago`";
 
-pub(super) fn parse(text: &str) -> Result<Timestamp, String> {
-    parse_at(text, &ZonedDateTime::now()).map_err(|error| error.to_string())
+/// It keeps the text too, since that may mean another time in the next run.
+pub(super) fn parse(text: &str) -> Result<(Timestamp, String), String> {
+    Ok((parse_at(text, &ZonedDateTime::now()).map_err(|error| error.to_string())?, text.into()))
 }
 
 fn parse_at(text: &str, now: &ZonedDateTime) -> anyhow::Result<Timestamp> {

@@ -15,7 +15,7 @@ use epochwright_engine::Application;
 use epochwright_local::Process;
 use epochwright_local::restore::RestoreTarget;
 use epochwright_log::{Log, LogAddress, Stream};
-use epochwright_snapshot::backup::{Backup, Backups};
+use epochwright_snapshot::backup::{Backup, Backups, CHOICE};
 use epochwright_snapshot::{Listed, ObjectStore, Part, Snapshots, StoreAddress, TokioSpawner};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
@@ -46,14 +46,15 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
     let Args { source, dir, log, store, credentials } = args;
     block_on(async {
-        let ((backups, backup), began) = (source.open().await?, Instant::now());
+        let ((backups, backup), began) = (choose(&source, store.as_ref()).await?, Instant::now());
         match super::ensure_whole(&backup) {
             Err(loss) if source.backup.is_some() => eprintln!("Note that {loss}."),
             whole => whole?,
         }
         eprintln!("Restoring {}.", describe(&backup));
         let next_step = if let Some((log, store)) = log.zip(store) {
-            into_log_and_store(&backups, &backup, &Addresses { log, store, credentials }).await?;
+            into_log_and_store(&source, &backups, &backup, &Addresses { log, store, credentials })
+                .await?;
             "Now start the nodes".to_owned()
         } else {
             let dir = dir.expect("it is required without a log");
@@ -73,6 +74,32 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     })
 }
 
+/// The start of the name of the object that says which backup these options have meant.
+fn choice(source: &Source) -> String {
+    let options =
+        format!("{} {:?} {:?}", source.from, source.backup, source.until.as_ref().map(|it| &it.1));
+    format!("{CHOICE}{:016x}-", xxhash_rust::xxh3::xxh3_64(options.as_bytes()))
+}
+
+/// "The newest" and "10 minutes ago" change their meaning. A run that continues another keeps that one's.
+async fn choose(
+    source: &Source,
+    store: Option<&StoreAddress>,
+) -> anyhow::Result<(Backups, Backup)> {
+    let Some(store) = store.filter(|it| it.folder().is_none_or(Path::exists)) else {
+        return source.open().await;
+    };
+    let (listed, choice) = (open_with_retries(store)?.list().await?, choice(source));
+    match listed.iter().filter_map(|it| it.name.strip_prefix(&choice)?.parse().ok()).min() {
+        Some(number) => {
+            let backups = source.from.open_existing()?;
+            let backup = backups.open(Some(number)).await.context("cannot continue the restore")?;
+            Ok((backups, backup))
+        }
+        None => source.open().await,
+    }
+}
+
 async fn into_folder(backups: &Backups, backup: &Backup, dir: &Path) -> anyhow::Result<()> {
     let target = RestoreTarget::prepare(dir, backup.point.placement.owners.len() as u32)?;
     let Place(store) = Place::folder(&target.store()).map_err(anyhow::Error::msg)?;
@@ -81,6 +108,7 @@ async fn into_folder(backups: &Backups, backup: &Backup, dir: &Path) -> anyhow::
 }
 
 async fn into_log_and_store(
+    source: &Source,
     backups: &Backups,
     backup: &Backup,
     addresses: &Addresses,
@@ -91,6 +119,10 @@ async fn into_log_and_store(
     };
     let log = timeout(TUNING.remote.outage_timeout, connecting).await;
     let log = log.context("the log does not answer")??;
+    let store = open_with_retries(&addresses.store)?;
+    if store.list().await?.is_empty() {
+        store.put(&format!("{}{}", choice(source), backup.name.number), Bytes::new()).await?;
+    }
     let point = fill_store(backups, backup, &addresses.store, log.topics().identity()).await?;
     let begun = timeout(TUNING.remote.outage_timeout, begin_log(&*log, &point)).await;
     begun.context("the store is restored, but the log does not answer; run this command again")?

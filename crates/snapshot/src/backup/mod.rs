@@ -47,6 +47,7 @@ use self::index::stored_name;
 pub use self::index::{Backup, BackupName};
 use self::prune::Uses;
 pub use self::prune::{Keep, Pruned};
+pub use self::restore::CHOICE;
 pub use self::take::Flaws;
 use crate::{Error, ObjectStore, Spawner, Tuning};
 

@@ -25,6 +25,9 @@ use crate::{Error, Part, Snapshots, claim, parity};
 /// The object that holds the restored cluster's [`RestorePoint`], until its log does.
 const POINT: &str = "restore-point";
 
+/// A command may note which backup it has chosen, in an empty object whose name begins with this.
+pub const CHOICE: &str = "restore-choice-";
+
 /// Far more than a placement and a schema history take.
 const MAX_POINT_BYTES: u64 = 8 << 20;
 
@@ -126,7 +129,9 @@ fn manifests(
 }
 
 fn refuse_all_but(present: &Sizes, ours: &BTreeSet<String>) -> Result<(), BackupError> {
-    match present.keys().find(|name| *name != SAMPLE && !ours.contains(without_put_number(name))) {
+    match present.keys().find(|name| {
+        *name != SAMPLE && !name.starts_with(CHOICE) && !ours.contains(without_put_number(name))
+    }) {
         Some(object) => Err(BackupError::StoreInUse { object: object.clone() }),
         None => Ok(()),
     }

@@ -259,7 +259,9 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
     assert_refused(&["backup", "verify", "--from", &to], &name);
     assert_refused(&["restore", "--from", &to, "--dir", &half], &name);
     assert_refused(&["up", "--dir", &half], "did not finish");
-    fs::write(&object, intact).unwrap();
+    fs::write(&object, &intact).unwrap();
+    let later = text(&scratch.path().join("later"));
+    run(&["backup", "--log", log, "--store", store, "--to", &later]);
     assert_eq!(run(&["restore", "--from", &to, "--dir", &half]), position);
 
     let empty_store = format!("{new}/store");
@@ -272,6 +274,15 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
     original.wipe("log-0").unwrap();
     original.revive("log-0").unwrap();
     assert_refused(&into(store), "needs an empty store");
+    // A restore that has failed half way goes on with its backup, although there is a newer one by now.
+    fs::write(&object, Vec::from_iter(intact.iter().map(|byte| !byte))).unwrap();
+    assert_refused(&into(&empty_store), &name);
+    fs::write(&object, intact).unwrap();
+    for file in fs::read_dir(&later).unwrap().map(Result::unwrap) {
+        let name =
+            file.file_name().into_string().unwrap().replace("backup-000001", "backup-000009");
+        fs::copy(file.path(), Path::new(&to).join(name)).unwrap();
+    }
     assert_eq!(run(&into(&empty_store)), position);
     original.kill_everything().unwrap();
     fs::write(identity, old_identity).unwrap();
