@@ -1,11 +1,9 @@
 //! The cluster under load: its gateways' addresses and the credentials for them.
 
-use std::path::PathBuf;
-
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+use epochwright_local::Manifest;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
-use serde::Deserialize;
 
 use crate::options::Options;
 
@@ -18,23 +16,11 @@ pub(crate) struct Target {
     pub http2: Connector,
 }
 
-#[derive(Deserialize)]
-struct Manifest {
-    gateways: Vec<String>,
-    ca: Option<PathBuf>,
-}
-
 impl Target {
     pub(crate) fn of(options: &Options) -> anyhow::Result<Self> {
-        let Manifest { gateways, ca } = match &options.dir {
-            None => Manifest { gateways: options.gateways.clone(), ca: None },
-            Some(dir) => {
-                let path = dir.join("cluster.json");
-                let json = std::fs::read(&path).with_context(|| {
-                    format!("cannot read {}; `up` writes it once it is ready", path.display())
-                })?;
-                serde_json::from_slice(&json)?
-            }
+        let (gateways, ca) = match &options.dir {
+            None => (options.gateways.clone(), None),
+            Some(dir) => Manifest::running(dir).map(|it| (it.gateways, it.ca))?,
         };
         let ca = options.ca.clone().or(ca);
         ensure!(!gateways.is_empty(), "name the cluster with --dir or --gateways");

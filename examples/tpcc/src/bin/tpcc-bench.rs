@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use clap::{Parser, Subcommand};
 use epochwright::client::Client;
 use tpcc::bench::{Load, Population, check, populate, run};
@@ -35,16 +35,10 @@ enum Command {
     Check,
 }
 
-#[derive(serde::Deserialize)]
-struct ClusterFile {
-    gateways: Vec<String>,
-}
-
 fn main() -> anyhow::Result<()> {
     let Arguments { command, dir, mut gateways, population } = Arguments::parse();
-    if let Some(file) = dir.map(|dir| dir.join("cluster.json")) {
-        let text = std::fs::read(&file).with_context(|| format!("reading {}", file.display()))?;
-        gateways.extend(serde_json::from_slice::<ClusterFile>(&text)?.gateways);
+    if let Some(dir) = dir {
+        gateways.extend(epochwright_local::Manifest::running(&dir)?.gateways);
     }
     ensure!(!gateways.is_empty(), "name the cluster with --dir or --gateway");
     let runtime =
