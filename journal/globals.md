@@ -25,6 +25,16 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 | The search stopped at 4,096 objects, and missed some kinds. A table was emptied while its flag stayed set, so equal calls committed 119 and then 100. | The search has no bound, and covers closures, slots, functions' attributes and `threading.local`. It never enters a library's object, which could be undone only in part. |
 | One missing key in a `defaultdict` of 300,000 rows cost 0.3 s. | Only the changed end of a dict is rewritten. Finding that still took 2.6 ms, so a large `defaultdict` also notes the keys that it adds. |
 
+## What an independent check of the second found
+
+| flaw | now |
+|---|---|
+| A flag on an instance of a class with a library's base stayed set, while its table was emptied. | Such an instance's attributes are watched if the application's code mentions them and the base's does not. |
+| A logger that is set up on first use gained a handler in each call. | A logger's handlers and filters are watched once a function adds one. Another library's object is still set up again in each call, which may raise. |
+| One miss in a `defaultdict` that is a large table's row restarted the worker, and slowed it for good. | Such a row says itself that it has changed. |
+| Iterators in defaults and factories, and data under a class's special names, were missed. | They are watched. |
+| Large tables slowed a lone client: 27 ms a call for 2.4 with 300,000 dicts, and 51 ms with a million frozen dataclasses. | Frozen rows are not watched. Dicts are compared through a denser list, but still cost each step time. |
+
 ## Large tables
 
 Comparing 300,000 mutable rows takes milliseconds, and correct programs would pay that for each function. So rows are compared after a function only within a twentieth of the time.

@@ -7,11 +7,14 @@
 **Cause.** All runs share one interpreter, and a transaction knew only of fields.
 
 **Fix.** Every function finds the application's modules as they were loaded. A worker [compares their objects and undoes what differs](../globals.md).
-What a function only fills in lasts until it returns. Any other change also aborts the call with `not_deterministic`. A first attempt gave wrong answers, and that page says why.
+What a function only fills in lasts until it returns. Any other change also aborts the call with `not_deterministic`. A gateway's checks of arguments are undone in the same way.
+A first attempt gave wrong answers, and that page says why.
 
 **Test.** `python/tests/test_module_state.py`, which also passed on Python 3.13 and 3.14, and `test_each_call_has_its_own_default`.
 
-**Cost.** A memo of the application's own no longer saves work between calls, and a global counter aborts. A worker with 300,000 mutable rows starts about 3 s later, and keeps a shallow copy of each.
+**Cost.** A memo of the application's own no longer saves work between calls, and a global counter aborts. A worker with 300,000 mutable rows starts about 3 s later, and takes 0.5 to 1 KB more for each.
 
 **Still open.** State that a library or C code holds is not watched, such as an attribute that a function sets on a logger, or a NumPy array. Undoing a part of it could leave the library wrong.
-Nor is what a thread of the application changes too, or [a Rust static](leads-engine.md). `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` is expected to fail.
+So a function that sets up both such an object and a global variable on first use is undone in part, and later calls may fail or answer differently. Before this fix, they did not.
+Nor is what a thread of the application changes too, or [a Rust static](leads-engine.md). A busy gateway may undo a validator's change to a large table late.
+`test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** A value that has the declared classes at every depth is passed itself (`_fitting.py`). Any other is converted or refused by the code that serves a call through a reference.
 
+A check of this fix found that it sent an `AwareDatetime` through JSON, and so lost its zone. That is passed itself again.
+
 **Test.** `test_a_value_passes_as_it_is_or_as_if_it_were_sent` in `python/tests/test_direct_calls.py`.
 
 **Cost.** A walk in Python over each such argument that is not plain.

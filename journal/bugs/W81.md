@@ -9,6 +9,8 @@
 **Fix.** It leaves a member out if its factory builds only plain data and records, at any depth (`_unset.py`). A repeat also tries the earlier form.
 To call any factory and compare would be simpler. But `date.today` would then pass for a constant, and the callee would abort for reading the clock.
 
+A check of this fix found that it dropped a member which was set inside such a default, to its usual value. The two must now be identical, and have the same members set.
+
 **Test.** `test_a_member_stays_unset_if_the_callee_is_sure_to_make_the_same` in `python/tests/test_passed_values.py`.
 
 **Cost.** A client encodes arguments with models once more.

@@ -75,6 +75,7 @@ def main() -> NoReturn:
     if words[:1] == ["gateway"]:
         functions = (it for entity in entity_types() for it in declare(entity).values())
         if limited := [*filter(_check_limit.runs_own_code, functions)]:
+            _module_state.keep_as_loaded(always_compares_all=False)
             _check_limit.limit(limited)
 
     succeeded = False

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from collections.abc import Set as AbstractSet
 from datetime import date, datetime
+from decimal import Decimal
 from typing import Any, get_args, get_origin
 
 import msgspec
@@ -48,6 +49,8 @@ def _parts(value: Any, kind: kinds.Type) -> _Parts | None:
             return _parts(value, inner)
         case kinds.UnionType(types=choices):
             return next((it for one in choices if (it := _parts(value, one)) is not None), None)
+        case kinds.CustomType(cls=cls) if isinstance(value, datetime):
+            return _parts(value, _pydantic.outlines[cls])
         case kinds.CustomType(cls=cls):
             is_right = isinstance(value, (*_validated_classes(_pydantic.written_hint(cls)),))
         case kinds.LiteralType(values=values):
@@ -79,7 +82,8 @@ def _is_instance(value: Any, classes: Any) -> bool:
 def _members(record: Any, fields: Iterable[kinds.Field]) -> _Parts:
     for field in fields:
         member = getattr(record, field.name, msgspec.UNSET)
-        if member is not field.default and member is not msgspec.UNSET:
+        is_exact = type(member) is int and _parts(Decimal(), field.type) is not None
+        if member is not field.default and member is not msgspec.UNSET and not is_exact:
             yield member, field.type
 
 

@@ -6,8 +6,12 @@ that it is filled. A function that has done more than fill in what was missing a
 counts on a change that does not last.
 """
 
+import functools
+import gc
+import logging
 import os
 from collections import defaultdict
+from typing import Any
 
 from . import _native
 from ._saved import Change, Saved
@@ -19,13 +23,14 @@ COMPARE_ALL_VARIABLE = "EPOCHWRIGHT_OWN_COMPARE_ALL"
 
 class Keeper:
     def __init__(self) -> None:
-        self._saved: dict[int, Saved] = {}
+        #: Those with even numbers, and those with odd ones.
+        self._saved: tuple[list[Saved], list[Saved]] = [], []
         self._search = Search(self._watch)
         self._reported: set[str] = set()
 
     def keep(self, changed: list[int]) -> None:
         """Takes the present state as loaded, after an import."""
-        for saved in map(self._saved.__getitem__, changed):
+        for saved in map(self._find, changed):
             self._watch(saved)
             self._search.add_parts(saved)
         self._search.add_new_modules()
@@ -35,21 +40,38 @@ class Keeper:
         self._search.add_this_thread()
         self._search.run()
 
+    def watch_loggers(self, method: str, attribute: str) -> None:
+        """Watches what a logger's method adds to, from when a function first calls it."""
+        original = getattr(logging.Logger, method)
+
+        def watch(target: object) -> None:
+            self._search.add_object(target, f"Logger.{attribute}")
+            self._search.run()
+
+        @functools.wraps(original)
+        def watch_and_call(instance: logging.Logger, /, *args: Any, **kwargs: Any) -> Any:
+            # One that a function has made for itself ends with that function.
+            if _native.is_running() and (instance.parent or instance is logging.root):
+                _native.call_apart(watch, getattr(instance, attribute))
+            return original(instance, *args, **kwargs)
+
+        setattr(logging.Logger, method, watch_and_call)
+
     def leave_to_threads(self, changed: list[int]) -> None:
         """What has changed between two functions belongs to a thread of the application."""
-        for saved in map(self._saved.__getitem__, changed):
+        for saved in map(self._find, changed):
             is_watched = not saved.has_changed() or saved.ignore_changes()
             _native.renew_stamp(saved.number, saved.stamped(), saved.part if is_watched else None)
 
     def has_a_row_changed(self, changed: list[int]) -> bool:
-        if has_changed := any(self._saved[it].has_changed() for it in changed):
+        if has_changed := any(self._find(it).has_changed() for it in changed):
             os.putenv(COMPARE_ALL_VARIABLE, "1")
         return has_changed
 
     def set_aside(self, changed: list[int]) -> list[Change]:
         changes = []
         # A key's own parts come first, since its hash may depend on them.
-        for saved in map(self._saved.__getitem__, reversed(changed)):
+        for saved in map(self._find, reversed(changed)):
             changes.append(saved.undo())
             _native.renew_stamp(saved.number, saved.stamped(), saved.part)
         return [it for it in reversed(changes) if it]
@@ -64,21 +86,38 @@ class Keeper:
         if wrong := [it.name for it in changes if not it.is_filling]:
             return outliving(min(wrong))
         # Merely reading a `defaultdict` adds to it.
-        is_reading = all(isinstance(self._saved[it].target, defaultdict) for it in changed)
+        is_reading = all(isinstance(self._find(it).target, defaultdict) for it in changed)
         for name in () if is_reading else {it.name for it in changes} - self._reported:
             self._reported.add(name)
             _native.warn(f"what a function adds to `{name}` lasts only until it returns")
         return None
 
+    def _find(self, number: int) -> Saved:
+        return self._saved[number % 2][number // 2]
+
     def _watch(self, saved: Saved, is_in_row: bool = False) -> None:
         saved.save()
         if saved.number < 0:
             saved.number = _native.add_stamp(saved.stamped(), saved.part, is_in_row)
-            self._saved[saved.number] = saved
+            self._saved[saved.number % 2].append(saved)
         else:
             _native.renew_stamp(saved.number, saved.stamped(), saved.part)
 
 
+@functools.cache
+def _keeper() -> Keeper:
+    keeper = Keeper()
+    # A logger that is set up on first use is set up again in each call.
+    keeper.watch_loggers("addHandler", "handlers")
+    keeper.watch_loggers("addFilter", "filters")
+    return keeper
+
+
 def keep_as_loaded(always_compares_all: bool) -> None:
     """From now on, every function finds the application's modules as they are now."""
-    _native.keep_modules(Keeper(), always_compares_all)
+    # Collections would take a third of the time, and find nothing.
+    was_collecting = gc.isenabled()
+    gc.disable()
+    _native.keep_modules(_keeper(), always_compares_all)
+    if was_collecting:
+        gc.enable()

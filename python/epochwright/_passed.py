@@ -174,7 +174,7 @@ def _is_same_single(part: _Part, takes_json: bool) -> bool:
     if sent == read or (part.is_input and not (isinstance(sent, _BYTES) and type(read) is str)):
         return True
     if type(sent) is type(read) or isinstance(sent, _BYTES) or isinstance(read, _BYTES):
-        return False
+        return type(sent) is str and sent.encode() == read
     if type(sent) in _NUMBERS and type(read) in _NUMBERS:
         return Decimal(str(sent)) == Decimal(str(read))
     if isinstance(sent, (int, float, date)) and isinstance(read, date | time | timedelta):

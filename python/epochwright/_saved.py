@@ -5,8 +5,6 @@ and compares them by identity. The methods of a subclass are never called.
 """
 
 import _random
-import contextlib
-import gc
 import itertools
 import operator
 from collections import OrderedDict, defaultdict, deque
@@ -18,7 +16,7 @@ from typing import Any, ClassVar, NamedTuple
 from . import _native
 
 #: Stands for a name that is not set, and for an entry of a dict that was deleted.
-_MISSING = object()
+MISSING = object()
 #: `Py_TPFLAGS_IMMUTABLETYPE`, which the classes that are written in C have.
 _BUILT_IN = 1 << 8
 _Entries = tuple[Any, ...]
@@ -33,7 +31,7 @@ class Change(NamedTuple):
     redo: Callable[[], object]
 
 
-def _fills(old: Any, new: Any) -> bool:
+def fills(old: Any, new: Any) -> bool:
     kind = type(old)
     if old is new or old is None or old is False or kind is object:
         return True
@@ -47,12 +45,12 @@ def _are_same(one: _Entries, other: _Entries) -> bool:
 
 
 def _pairs(entries: _Entries) -> Iterator[tuple[Any, Any]]:
-    return (it for it in zip(entries[::2], entries[1::2], strict=True) if it[0] is not _MISSING)
+    return (it for it in zip(entries[::2], entries[1::2], strict=True) if it[0] is not MISSING)
 
 
 def _fills_entries(old: _Entries, new: _Entries) -> bool:
     values = {id(key): value for key, value in _pairs(new)} if old else {}
-    return all(id(key) in values and _fills(it, values[id(key)]) for key, it in _pairs(old))
+    return all(id(key) in values and fills(it, values[id(key)]) for key, it in _pairs(old))
 
 
 class Saved:
@@ -112,7 +110,7 @@ class Saved:
         return _are_same(self.contents, made)
 
     def _is_filled(self, made: Any) -> bool:
-        return len(made) >= len(self.contents) and all(map(_fills, self.contents, made))
+        return len(made) >= len(self.contents) and all(map(fills, self.contents, made))
 
 
 class SavedList(Saved):
@@ -164,13 +162,13 @@ class SavedDict(Saved):
     part = "dict"
 
     def save(self) -> None:
-        _, self.contents = _native.entries_after(self.target, (), _MISSING)
+        _, self.contents = _native.entries_after(self.target, (), MISSING)
         if len(self.contents) > 2 * dict.__len__(self.target):
             # Otherwise the gaps would close when the dict grows, and could not be opened again.
             entries = dict(_pairs(self.contents))
             dict.clear(self.target)
             dict.update(self.target, entries)
-            _, self.contents = _native.entries_after(self.target, (), _MISSING)
+            _, self.contents = _native.entries_after(self.target, (), MISSING)
 
     def replace(self, part: object, other: object) -> None:
         dict.update(self.target, {key: other for key, it in _pairs(self.contents) if it is part})
@@ -194,7 +192,7 @@ class SavedDict(Saved):
         return Change(self.name, _fills_entries(lost, made), redo)
 
     def _compare(self) -> tuple[int, _Entries]:
-        return _native.entries_after(self.target, self.contents, _MISSING)
+        return _native.entries_after(self.target, self.contents, MISSING)
 
     def _replace_end(self, present: _Entries, wanted: _Entries) -> None:
         target, same = self.target, 0
@@ -209,7 +207,7 @@ class SavedDict(Saved):
         self._close_last_gaps()
         gaps = []
         for key, value in zip(wanted[same::2], wanted[same + 1 :: 2], strict=True):
-            if key is _MISSING:
+            if key is MISSING:
                 gaps.append(key := object())
             self._insert(key, value)
         for key in gaps:
@@ -226,7 +224,7 @@ class SavedDict(Saved):
 
 
 class SavedDefaults(SavedDict):
-    """A large `defaultdict`. Merely reading it adds keys, so undoing that must not search it."""
+    """A `defaultdict` that is a table or a row. Reading adds keys, which must cost no search."""
 
     __slots__ = ("_added", "_version")
     _by_id: ClassVar[dict[int, "SavedDefaults"]] = {}
@@ -244,6 +242,10 @@ class SavedDefaults(SavedDict):
         self._forget_added()
         return change
 
+    def ignore_changes(self) -> bool:
+        self._by_id.pop(id(self.target), None)
+        return False
+
     def _forget_added(self) -> None:
         self._added: list[Any] = []
         #: While the target has this version, it has the saved entries and then the added ones.
@@ -256,6 +258,7 @@ class SavedDefaults(SavedDict):
         return (len(self.contents), (*self._added,)) if self._is_known() else super()._compare()
 
     def _insert(self, key: object, value: object) -> None:
+        _native.touch_stamp(self.number)
         is_known = key not in self.target and self._is_known()
         self.target[key] = value
         if is_known:
@@ -345,6 +348,18 @@ class SavedRandom(_SavedState):
         _random.Random.setstate(self.target, contents)
 
 
+class SavedIterator(_SavedState):
+    """Nothing can put it back. But it shows its state only by changing, and each change aborts."""
+
+    __slots__ = ()
+
+    def _read(self) -> object:
+        return object()
+
+    def undo(self) -> Change:
+        return Change(self.name, False, lambda: _native.touch_stamp(self.number))
+
+
 class SavedSlots(Saved):
     """What an object holds without a dict: a cell's value, slots, its class and its `__dict__`."""
 
@@ -381,94 +396,15 @@ class SavedSlots(Saved):
         try:
             return slot.__get__(self.target)
         except (AttributeError, ValueError):
-            return _MISSING
+            return MISSING
 
     def _write(self, contents: _Entries) -> None:
         for slot, value in zip(self._slots, contents, strict=True):
             if self._get(slot) is not value:
-                slot.__delete__(self.target) if value is _MISSING else slot.__set__(
+                slot.__delete__(self.target) if value is MISSING else slot.__set__(
                     self.target, value
                 )
 
     def _merge(self, earlier: _Entries, made: _Entries) -> None:
         each = zip(earlier, made, self.contents, strict=True)
         self._write(tuple(present if new is old else new for old, new, present in each))
-
-
-class SavedNames(Saved):
-    """The attributes of a module, a class or a function, but for Python's own and the runtime's."""
-
-    __slots__ = ("_ignored", "_names")
-    part = "dict"
-    _PYTHONS = frozenset(
-        """
-        __annotations__ __builtins__ __path__ __warningregistry__
-        _inverted_ _member_map_ _value2member_map_
-        _field_schemas _field_types _index_types _own_options _shapes
-        """.split()
-    )
-
-    def __init__(self, target: Any, name: str) -> None:
-        super().__init__(target, name)
-        self._ignored = self._PYTHONS
-        names = vars(target)
-        self._names: dict[Any, Any] = gc.get_referents(names)[0] if self._is_class() else names
-
-    def stamped(self) -> object:
-        return self._names
-
-    def parts(self) -> Iterable[Any]:
-        return (it for _, it in self.named_parts())
-
-    def named_parts(self) -> Iterator[tuple[str, Any]]:
-        for name, value in self.contents.items():
-            if self._is_watched(name) or callable(value) or isinstance(value, classmethod):
-                yield (self.name if name == "__wrapped__" else f"{self.name}.{name}"), value
-
-    def replace(self, part: object, other: object) -> None:
-        self._write({name: other for name, it in self.contents.items() if it is part})
-
-    def has_changed(self) -> bool:
-        return bool(self._changed())
-
-    def undo(self) -> Change | None:
-        if not (made := self._changed()):
-            return None
-        self._write(old := {name: self.contents.get(name, _MISSING) for name in made})
-        wrong = [name for name in made if not _fills(old[name], made[name])]
-        return Change(f"{self.name}.{[*wrong, *made][0]}", not wrong, lambda: self._write(made))
-
-    def ignore_changes(self) -> bool:
-        self._ignored = self._ignored.union(self._changed())
-        return True
-
-    def _is_class(self) -> bool:
-        return isinstance(self.target, type)
-
-    def _is_watched(self, name: Any) -> bool:
-        # Libraries prepare a class on its first use, and keep that under such names.
-        is_special = self._is_class() and f"{name}".startswith("__") and name.endswith("__")
-        return not is_special and name not in self._ignored
-
-    def _changed(self) -> dict[Any, Any]:
-        old, new = self.contents, dict.fromkeys(self.contents, _MISSING) | self._names
-        return {
-            name: it
-            for name, it in new.items()
-            if old.get(name, _MISSING) is not it and self._is_watched(name)
-        }
-
-    def _read(self) -> dict[Any, Any]:
-        return self._names.copy()
-
-    def _write(self, contents: dict[Any, Any]) -> None:
-        for name, value in contents.items():
-            if not self._is_class():
-                self._names.pop(name, None) if value is _MISSING else self._names.update(
-                    {name: value}
-                )
-            elif value is _MISSING:
-                with contextlib.suppress(AttributeError):
-                    type.__delattr__(self.target, name)
-            else:
-                type.__setattr__(self.target, name, value)

@@ -19,8 +19,11 @@ from typing import Any
 
 import msgspec
 
-from . import _ambient, _native, _owners, _saved
-from ._saved import Saved, SavedNames, SavedSlots
+from . import _ambient, _native, _owners, _pydantic, _saved
+from ._code import names_in
+from ._hints import member_names
+from ._saved import Saved, SavedSlots
+from ._saved_names import SavedClass, SavedNames
 
 #: A collection with more parts than this is a table, and they are its rows.
 _TABLE = 200
@@ -46,7 +49,8 @@ _CACHED = type(functools.cache(int))
 #: The classes of these packages, and these classes, keep all of an instance's state in it.
 _PLAIN = frozenset(
     """
-    _random abc array builtins cachetools collections contextlib enum msgspec pydantic_settings
+    _random abc array builtins cachetools collections configparser contextlib enum msgspec
+    pydantic_settings
     argparse.Namespace argparse._AttributeHolder epochwright.Value pydantic.BaseModel
     pydantic.RootModel random.Random threading.Event types.SimpleNamespace typing.Generic
     typing.Protocol
@@ -89,6 +93,10 @@ class Search:
         self._waiting: deque[tuple[Iterable[Any], str, bool, Saved | None]] = deque()
         self._is_in_row = False
         self._looks: dict[type, _Look | None] = dict.fromkeys(_SINGLE)
+        #: The globals and attributes that the application's functions mention.
+        self._mentioned: set[str] = set()
+        #: Instances of its classes that have a library's base. They wait for that set.
+        self._mixed: list[tuple[SavedNames, bool]] = []
         self._caches: list[tuple[_native.Cache, str]] = []
         self._locals: list[tuple[_thread._local, str]] = []
 
@@ -109,6 +117,9 @@ class Search:
         for local, name in self._locals:
             self._add([vars(local)], name)
 
+    def add_object(self, part: object, name: str) -> None:
+        self._add([part], name)
+
     def add_parts(self, saved: Saved) -> None:
         if isinstance(saved, SavedNames):
             for name, part in saved.named_parts():
@@ -118,7 +129,11 @@ class Search:
 
     def run(self) -> None:
         """Goes breadth first, so that what is near a module is among the first to be stamped."""
-        while self._waiting:
+        while self._waiting or self._mixed:
+            if not self._waiting:
+                saved, self._is_in_row = self._mixed.pop()
+                self._save_names(saved)
+                continue
             parts, name, self._is_in_row, holder = self._waiting.popleft()
             parts = [it for it in parts if type(it) not in _SINGLE]
             self._is_in_row |= len(parts) > _TABLE
@@ -128,14 +143,21 @@ class Search:
                 if (look := self._looks[kind]) is _refuse or (
                     kind is types.MethodWrapperType and _is_iterator(type(part.__self__))
                 ):
-                    if holder:
-                        holder.replace(part, _refuse(part, name))
-                        self._watch(holder, self._is_in_row)
+                    self._guard_iterator(part, name, holder)
                 elif look and id(part) not in self._seen:
                     self._seen[id(part)] = part
                     if inner := look(part, name):
                         self._add(inner, name)
         self._is_in_row = False
+
+    def _guard_iterator(self, part: Any, name: str, holder: Saved | None) -> None:
+        """A stamp misses a generator's state, and a stand-in cannot be put everywhere."""
+        if holder:
+            holder.replace(part, _refuse(part, name))
+            self._watch(holder, self._is_in_row)
+        if id(iterator := getattr(part, "__self__", part)) not in self._seen:
+            self._seen[id(iterator)] = iterator
+            self._save(_saved.SavedIterator(iterator, name))
 
     def _add(self, parts: Iterable[Any], name: str, holder: Saved | None = None) -> None:
         if not _SINGLE.issuperset(map(type, parts)):
@@ -163,41 +185,65 @@ class Search:
             return lambda it, name: self._locals.append((it, name))
         if _is_iterator(kind):
             return _refuse
-        return self._look_at_instances(kind) if all(map(_is_plain, kind.__mro__)) else None
+        self._add([kind], kind.__qualname__)
+        if all(map(_is_plain, kind.__mro__)):
+            return self._look_at_instances(kind)
+        return self._look_at_mixed(kind) if _is_own(kind) and kind.__dictoffset__ else None
+
+    def _look_at_mixed(self, kind: type) -> _Look:
+        """An attribute is the application's if its code mentions it, and no library's base does."""
+        members = [it for base in kind.__mro__ if not _is_plain(base) for it in vars(base).items()]
+        methods = (it.fget if type(it) is property else it for _, it in members)
+        codes = (it.__code__ for it in methods if type(it) is types.FunctionType)
+        theirs = {name for name, _ in members}.union(*map(names_in, codes))
+
+        def is_own(name: str) -> bool:
+            return name in self._mentioned and name not in theirs
+
+        return lambda it, name: self._mixed.append((SavedNames(it, name, is_own), self._is_in_row))
 
     def _look_at_instances(self, kind: Any) -> _Look | None:
         container = next((it for base, it in _CONTAINERS.items() if issubclass(kind, base)), None)
         slots = SavedSlots.of_class(kind)
         is_frozen = issubclass(kind, msgspec.Struct) and kind.__struct_config__.frozen
         has_slots = len(slots) > 1 and not is_frozen
+        # A frozen one. As a table's row, it costs nothing.
+        is_record = getattr(vars(kind).get("__dataclass_params__"), "frozen", False)
+        is_record |= _pydantic.is_model(kind) and kind.model_config.get("frozen", False)
+        members = [*member_names(kind), "__pydantic_private__"] if is_record else []
         is_holder = is_frozen or issubclass(kind, tuple | frozenset)
-        self._add([kind], kind.__qualname__)
 
         def look(instance: Any, name: str) -> Iterable[Any] | None:
-            if kind is defaultdict and len(instance) > _TABLE:
+            if is_record and self._is_in_row:
+                return [getattr(instance, it, None) for it in members]
+            if kind is defaultdict and (self._is_in_row or len(instance) > _TABLE):
                 self._save(_saved.SavedDefaults(instance, name))
             elif container:
                 self._save(container(instance, name))
             if has_slots:
                 self._save(SavedSlots(instance, name, slots))
             if isinstance(instance, enum.Enum):
-                self._save_names(instance, name)
+                self._save_names(SavedNames(instance, name))
             return gc.get_referents(instance) if is_holder else None
 
         return look if container or has_slots or is_holder else None
 
-    def _save_names(self, owner: object, name: str) -> None:
-        saved = SavedNames(owner, name)
+    def _save_names(self, saved: SavedNames) -> None:
         self._seen[id(saved.stamped())] = saved.stamped()
         self._save(saved)
 
     def _look_at_names(self, owner: Any, _: str) -> Iterable[Any] | None:
         if not isinstance(owner, type):
             if _is_own_module(owner):
-                self._save_names(owner, owner.__name__)
+                self._save_names(SavedNames(owner, owner.__name__))
         elif _is_own(owner):
-            self._save_names(owner, owner.__qualname__)
-            return [*owner.__bases__, type(owner)]
+            self._save_names(SavedClass(owner, owner.__qualname__))
+            defaults = owner.__struct_defaults__ if issubclass(owner, msgspec.Struct) else ()
+            return [
+                *owner.__bases__,
+                type(owner),
+                *(getattr(it, "factory", None) for it in defaults),
+            ]
         return None
 
     def _look_at_function(self, function: Any, name: str) -> Iterable[Any]:
@@ -206,8 +252,9 @@ class Search:
         is_own = _owners.is_own_module(scope.get("__name__"), scope.get("__file__"))
         # A library's decorator gives its wrapper the module of what it wraps.
         if is_own or _is_own(function):
-            self._save_names(function, name)
+            self._save_names(SavedNames(function, name))
         if is_own:
+            self._mentioned.update(names_in(function.__code__))
             return [*cells, function.__defaults__, *(function.__kwdefaults__ or {}).values()]
         return [it for it in gc.get_referents(*cells) if type(it) is types.FunctionType]
 
@@ -223,7 +270,7 @@ def _refuse(part: Any, name: str) -> Any:
 
 
 def _is_iterator(kind: type) -> bool:
-    is_pythons = kind.__module__ in ("builtins", "itertools")
+    is_pythons = getattr(kind, "__module__", "") in ("builtins", "itertools")
     return is_pythons and hasattr(kind, "__next__") and kind is not itertools.repeat
 
 
@@ -238,9 +285,9 @@ def _is_own_module(module: object) -> bool:
 
 
 def _is_own(defined: Any) -> bool:
-    return _is_own_module(sys.modules.get(defined.__module__))
+    return _is_own_module(sys.modules.get(getattr(defined, "__module__", "")))
 
 
 def _is_plain(kind: type) -> bool:
-    package = f"{kind.__module__}".partition(".")[0]
+    package = str(getattr(kind, "__module__", "")).partition(".")[0]
     return package in _PLAIN or f"{package}.{kind.__name__}" in _PLAIN or _is_own(kind)

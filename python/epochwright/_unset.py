@@ -4,22 +4,28 @@ A member is left out only if the callee is sure to give it the same value.
 """
 
 import builtins
+import copy
 import dataclasses
 import enum
 import functools
 import typing
 from collections.abc import Callable
-from types import CodeType, FunctionType
+from decimal import Decimal
+from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
 from typing import Any, Literal
 
 import msgspec
 
 from . import _hints, _pydantic
+from ._code import names_in
 from ._constraints import package_of
 from ._pydantic import is_model
+from ._stored import is_identical
 
-_PLAIN_PACKAGES = ("builtins", "collections", "decimal", "datetime")
-_DATA = (int, float, str, tuple, list, dict, set, frozenset, enum.Enum)
+_PLAIN_PACKAGES = ("builtins", "collections", "copy", "decimal", "datetime")
+_PLAIN_FUNCTIONS = (copy.copy, copy.deepcopy, len, sorted)
+_VARYING = ("now", "utcnow", "today", "pop", "popitem")
+_DATA = (int, float, str, tuple, list, dict, set, frozenset, Decimal, enum.Enum)
 
 
 class Form(enum.Enum):
@@ -68,26 +74,42 @@ def _is_default(cls: type, name: str, value: Any, form: Form) -> bool:
     """It is also true if the class has no such member."""
     if not (field := getattr(cls, "__pydantic_fields__", {}).get(name)):
         return True
-    if not (make := field.default_factory):
-        return bool(value == field.default)
-    is_known = _is_constant(make) if form is Form.PRESENT else make in (list, dict, set)
-    return is_known and bool(value == make())
+    if form is not Form.PRESENT:
+        is_empty = field.default_factory in (list, dict, set)
+        return bool(value == (field.default_factory() if is_empty else field.default))
+    if (make := field.default_factory) and not _is_constant(make):
+        return False
+    default = make() if make else field.default
+    is_same = is_identical(value, default) if make and default else bool(value == default)
+    return is_same and _unset(value, form) == _unset(default, form)
 
 
 def _is_constant(make: Any, inside: tuple[Any, ...] = ()) -> bool:
     """Whether a factory only builds plain data and records, unlike `date.today`."""
     make = typing.get_origin(make) or make
-    if any(make is it for it in inside):
+    if isinstance(make, _DATA) or any(make is it for it in (*inside, *_PLAIN_FUNCTIONS)):
         return True
     is_constant = functools.partial(_is_constant, inside=(*inside, make))
+    if isinstance(make, ModuleType):
+        return make.__name__ in _PLAIN_PACKAGES
+    if isinstance(make, BuiltinMethodType):
+        return make.__name__ == "copy"
+    if isinstance(make, functools.partial):
+        return all(map(is_constant, (make.func, *make.args, *make.keywords.values())))
     if isinstance(make, FunctionType):
-        code, scope = make.__code__, vars(builtins) | make.__globals__
-        used = [scope[name] for name in code.co_names if name in scope]
+        names, scope = {*names_in(make.__code__)}, vars(builtins) | make.__globals__
+        used = [scope[name] for name in names & scope.keys()]
         used += (cell.cell_contents for cell in make.__closure__ or ())
-        members = [name for it in used if isinstance(it, enum.EnumType) for name in it.__members__]
-        is_simple = not code.co_argcount and CodeType not in map(type, code.co_consts)
-        is_simple &= all(name in scope or name in ("copy", *members) for name in code.co_names)
-        return is_simple and all(isinstance(it, _DATA) or is_constant(it) for it in used)
+        is_simple = not make.__code__.co_argcount and names.isdisjoint(_VARYING)
+        has = (any(hasattr(it, name) for it in used) for name in names - scope.keys())
+        # A record's own class method may do anything.
+        is_simple &= not any(
+            isinstance(getattr(it, name, None), MethodType | FunctionType)
+            for it in used
+            if isinstance(it, type)
+            for name in names
+        )
+        return is_simple and all(has) and all(map(is_constant, used))
     if not isinstance(make, type):
         return False
     if is_model(make) or dataclasses.is_dataclass(make):

@@ -189,7 +189,7 @@ impl epochwright_engine::Application for Functions {
 
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
         let function = self.functions[usize::from(function.0)].get();
-        attach(|py| as_loaded(py, || function.check(py, arguments)).0).map_or(Ok(()), Err)
+        attach(|py| function.check(py, arguments)).map_or(Ok(()), Err)
     }
 
     fn check_arguments_in_time(

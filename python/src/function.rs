@@ -9,6 +9,7 @@ use serde_json::value::RawValue;
 
 use crate::aborts::raise_caught_abort;
 use crate::frame::{Frame, isolated};
+use crate::module_state::as_loaded;
 use crate::proof::Proof;
 use crate::read_only;
 
@@ -85,7 +86,7 @@ impl Function {
 
     /// What is wrong with these arguments, if anything.
     pub(crate) fn check(&self, py: Python<'_>, arguments: &[u8]) -> Option<String> {
-        isolated(py, || self.parse(py, arguments).err())
+        as_loaded(py, || isolated(py, || self.parse(py, arguments).err())).0
     }
 
     fn limit_check(&self, stand_in: Py<PyAny>) {

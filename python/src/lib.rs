@@ -131,7 +131,7 @@ mod _native {
         job::{JobSource, cancel_job},
         kit::MemoryCluster,
         main, memory_file,
-        module_state::{add_stamp, import_apart, keep_modules, renew_stamp},
+        module_state::{add_stamp, import_apart, keep_modules, renew_stamp, touch_stamp},
         output::{log, write_output},
         proof::Proof,
         read_only::call_read_only,

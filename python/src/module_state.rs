@@ -8,6 +8,7 @@
 //! been seen. The worker then restarts without sending, and compares everything each time from then on.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ use pyo3::types::{PyDict, PyTuple};
 
 use crate::frame::{apart, call_apart, is_running};
 use crate::interpreter::attach;
-use crate::stamp::Stamp;
+use crate::stamp::{Stamp, StampList};
 
 /// The total [cost](Stamp::cost) of the stamps that are compared after every function.
 const NEAR_COST: usize = 4096;
@@ -49,9 +50,11 @@ struct Keeper {
 
 /// A stamp's number is its index, doubled, plus one if it is far.
 struct Stamps {
-    near: Vec<Option<Stamp>>,
+    near: StampList,
     near_cost: usize,
-    far: Vec<Option<Stamp>>,
+    far: StampList,
+    /// The numbers of those whose objects have said themselves that they are changing.
+    touched: BTreeSet<usize>,
     /// When the time that was spent on the far ones will have been earned.
     paid_at: Option<Instant>,
     always_compares_all: bool,
@@ -62,19 +65,15 @@ struct Stamps {
 
 impl Stamps {
     const EMPTY: Self = Self {
-        near: Vec::new(),
+        near: StampList::EMPTY,
         near_cost: 0,
-        far: Vec::new(),
+        far: StampList::EMPTY,
+        touched: BTreeSet::new(),
         paid_at: None,
         always_compares_all: false,
         has_skipped_far: false,
         is_spoiled: false,
     };
-
-    fn place(&mut self, number: usize) -> &mut Option<Stamp> {
-        let stamps = if number % 2 == 1 { &mut self.far } else { &mut self.near };
-        &mut stamps[number / 2]
-    }
 
     fn differing_far(&mut self, py: Python<'_>, must_compare: bool) -> Vec<usize> {
         if self.far.is_empty() {
@@ -87,7 +86,7 @@ impl Stamps {
         if self.has_skipped_far {
             return Vec::new();
         }
-        let found = differing(py, &self.far, 1);
+        let found = self.far.differing(py).map(|index| 2 * index + 1).collect();
         if !must_compare {
             self.paid_at = Some(paid_at + began.elapsed() * TIME_PARTS);
         }
@@ -95,17 +94,16 @@ impl Stamps {
     }
 }
 
-fn differing(py: Python<'_>, stamps: &[Option<Stamp>], is_far: usize) -> Vec<usize> {
-    let differs = |index: &usize| stamps[*index].as_ref().is_some_and(|it| !it.holds(py));
-    (0..stamps.len()).filter(differs).map(|index| 2 * index + is_far).collect()
-}
-
 impl Keeper {
     /// The numbers of the objects that may have changed.
     fn changed(&self, py: Python<'_>, must_compare_all: bool) -> Vec<usize> {
         let mut stamps = STAMPS.lock();
-        let (mut found, is_late) = (differing(py, &stamps.near, 0), stamps.has_skipped_far);
-        let far = stamps.differing_far(py, must_compare_all);
+        let mut found = Vec::from_iter(stamps.near.differing(py).map(|index| 2 * index));
+        let (touched, is_late) = (std::mem::take(&mut stamps.touched), stamps.has_skipped_far);
+        let mut far = stamps.differing_far(py, must_compare_all);
+        far.retain(|number| !touched.contains(number));
+        found.retain(|number| !touched.contains(number));
+        found.extend(touched);
         let is_news = !far.is_empty() && !stamps.always_compares_all;
         drop(stamps);
         if is_news && self.ask(py, "has_a_row_changed", (&far,)).is_truthy().unwrap_or(true) {
@@ -245,8 +243,13 @@ pub(crate) fn add_stamp(object: &Bound<'_, PyAny>, part: &str, is_row: bool) -> 
     let is_far = is_row || stamps.near_cost + stamp.cost() > NEAR_COST;
     stamps.near_cost += if is_far { 0 } else { stamp.cost() };
     let list = if is_far { &mut stamps.far } else { &mut stamps.near };
-    list.push(Some(stamp));
-    Ok(2 * (list.len() - 1) + usize::from(is_far))
+    Ok(2 * list.push(stamp) + usize::from(is_far))
+}
+
+/// Has an object looked at when the running function ends, even if there is no time for the other rows.
+#[pyfunction]
+pub(crate) fn touch_stamp(number: usize) {
+    STAMPS.lock().touched.insert(number);
 }
 
 /// Without a part, the object is no longer compared.
@@ -257,6 +260,9 @@ pub(crate) fn renew_stamp(
     part: Option<&str>,
 ) -> PyResult<()> {
     let stamp = part.map(|part| Stamp::of(object, part)).transpose()?;
-    let _earlier = std::mem::replace(STAMPS.lock().place(number), stamp);
+    let _earlier = {
+        let Stamps { near, far, .. } = &mut *STAMPS.lock();
+        if number % 2 == 1 { far } else { near }.replace(number / 2, stamp)
+    };
     Ok(())
 }

@@ -50,6 +50,61 @@ pub(crate) struct Stamp {
     entries: Option<Box<[[usize; 2]]>>,
 }
 
+#[derive(Clone, Copy)]
+struct Summary {
+    address: usize,
+    copy: [u8; WORD],
+}
+
+impl Summary {
+    /// It never holds.
+    const NONE: Self = Self { address: 0, copy: [0; WORD] };
+
+    /// # Safety
+    /// Its stamp must be alive.
+    unsafe fn holds(self, _: Python<'_>) -> bool {
+        let word = std::ptr::with_exposed_provenance::<[u8; WORD]>(self.address);
+        // SAFETY: a stamp's first span lies in its object.
+        self.address != 0 && unsafe { *word } == self.copy
+    }
+}
+
+/// Many stamps, some of which have been taken out.
+pub(crate) struct StampList {
+    stamps: Vec<Option<Stamp>>,
+    summaries: Vec<Summary>,
+}
+
+impl StampList {
+    pub(crate) const EMPTY: Self = Self { stamps: Vec::new(), summaries: Vec::new() };
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.stamps.is_empty()
+    }
+
+    /// Returns its index.
+    pub(crate) fn push(&mut self, stamp: Stamp) -> usize {
+        self.summaries.push(stamp.summary());
+        self.stamps.push(Some(stamp));
+        self.stamps.len() - 1
+    }
+
+    pub(crate) fn replace(&mut self, index: usize, stamp: Option<Stamp>) -> Option<Stamp> {
+        self.summaries[index] = stamp.as_ref().map_or(Summary::NONE, Stamp::summary);
+        std::mem::replace(&mut self.stamps[index], stamp)
+    }
+
+    /// The indexes of those that no longer hold.
+    pub(crate) fn differing(&self, py: Python<'_>) -> impl Iterator<Item = usize> {
+        // SAFETY: each summary is that of the stamp beside it.
+        let unsure =
+            self.summaries.iter().enumerate().filter(move |(_, it)| !unsafe { it.holds(py) });
+        unsure
+            .map(|(at, _)| at)
+            .filter(move |at| self.stamps[*at].as_ref().is_some_and(|it| !it.holds(py)))
+    }
+}
+
 fn version_of(dict: &Bound<'_, PyDict>) -> Option<*const u64> {
     let words = dict.as_ptr().cast::<Word>().cast_const();
     // SAFETY: it is a live dict, and this thread is attached.
@@ -149,6 +204,17 @@ impl Stamp {
                 });
                 is_same && expected.next().is_none()
             })
+    }
+
+    /// A much smaller stamp that holds only if this one does.
+    fn summary(&self) -> Summary {
+        match (&self.spans[..], &self.entries) {
+            ([span], None) => span
+                .copy
+                .as_array()
+                .map_or(Summary::NONE, |copy| Summary { address: span.address, copy: *copy }),
+            _ => Summary::NONE,
+        }
     }
 
     /// The time that [`holds`](Self::holds) takes, as a multiple of the least.

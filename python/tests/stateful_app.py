@@ -7,7 +7,9 @@ import functools
 import heapq
 import importlib
 import itertools
+import logging
 import random
+import string
 import threading
 import types
 from collections import Counter, OrderedDict, defaultdict, deque
@@ -22,7 +24,7 @@ USED_BY_SCRIPTS = (Abort, heapq)
 
 
 class Plain:
-    count, shared = 0, []
+    count, shared, __registry__ = 0, [], []
 
     def __init__(self):
         self.value = 1
@@ -43,6 +45,15 @@ class Struct(msgspec.Struct):
 
 class Model(pydantic.BaseModel, validate_assignment=True):
     value: int = 1
+
+
+class Greeting(string.Template):
+    def prepare(self):
+        self.is_prepared = True
+
+
+def draw(numbers=itertools.count()):  # noqa: B008
+    return next(numbers)
 
 
 class Tier(enum.Enum):
@@ -87,6 +98,8 @@ SPACE, LOCAL, DICE = types.SimpleNamespace(value=1), threading.local(), random.R
 TICKETS, next_ticket = itertools.count(), itertools.count().__next__
 COUNT, NOTHING, TAXES, PLUGINS = 0, None, {}, {}
 ZONES = defaultdict(list, {n: [n] for n in range(300)})
+GREETING, LOG = Greeting(""), logging.getLogger("shop")
+FEES = [defaultdict(int, de=n) for n in range(300)]
 ROWS = [{"price": n} for n in range(5000)]
 count, append = counter(), [].append
 assert loaded() == PLAIN.loaded

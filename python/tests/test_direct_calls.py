@@ -5,12 +5,14 @@ import enum
 import functools
 from collections import Counter
 from dataclasses import make_dataclass
+from datetime import datetime
 from decimal import Decimal
 from typing import Annotated, Any, Generic, Literal, TypeVar
+from zoneinfo import ZoneInfo
 
 import pytest
 from msgspec import Meta
-from pydantic import Field, create_model
+from pydantic import AwareDatetime, Field, create_model
 
 from epochwright import Abort, Aborted, CallError, Entity, Rejected, Value, internal, read_only
 from epochwright.testing import Kit
@@ -226,6 +228,7 @@ SAME, REFUSED = object(), object()
         (Patch, Patch(more={"price": Decimal(15)}), SAME),
         (Annotated[list[Any], Meta(max_length=3)], [b"a", {1: 2}], SAME),
         (list[float], (float("inf"), 1), SAME),
+        (AwareDatetime | None, datetime(2030, 1, 1, tzinfo=ZoneInfo("Europe/Paris")), SAME),
         (set[str], ["a", "a"], {"a"}),
         (Euros, {"cents": 5}, Euros(5)),
         (Euros, {"cents": 5, "currency": "JPY"}, REFUSED),

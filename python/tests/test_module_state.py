@@ -23,6 +23,10 @@ FILLINGS = {
     "NUMBERS.update(range(1000))": "NUMBERS",
     "RATES['unknown']": "dict(RATES)",
     "ZONES['x'].append(1); ZONES['y']": "dict(ZONES)",
+    "FEES[7]['fr']": "dict(FEES[7])",
+    "GREETING.prepare()": "vars(GREETING)",
+    "LOG.addHandler(logging.NullHandler())": "LOG.handlers",
+    "Plain.__registry__.append(1)": "Plain.__registry__",
     "RECENT.move_to_end('a')": "RECENT",
     "global NOTHING; NOTHING = 5": "NOTHING",
     "global NEW; NEW = 5": "globals().get('NEW')",
@@ -65,6 +69,7 @@ CHANGES = {
     "count(1)": "count(0)",
     "next(TICKETS)": "0",
     "next_ticket()": "0",
+    "draw()": "0",
     "ROWS[4321]['price'] = 0": "ROWS[4321]",
 }
 Run = Callable[..., Any]
@@ -137,6 +142,36 @@ def test_an_aborted_calls_change_to_a_librarys_object_is_not_seen(run: Run) -> N
     assert run(show="hasattr(heapq, 'seen')") == "False"
 
 
+VALIDATOR = """
+from epochwright import Abort, Entity, Value
+
+USED = set()
+
+class Coupon(Value):
+    code: str
+
+    def __post_init__(self) -> None:
+        if self.code in USED:
+            raise ValueError("it is used")
+        USED.add(self.code)
+
+class Till(Entity):
+    def redeem(self, coupon: Coupon) -> None:
+        raise Abort("closed")
+"""
+
+
+def test_nor_is_a_change_by_a_gateways_check_of_its_arguments(tmp_path: Path) -> None:
+    (app := tmp_path / "app.py").write_text(VALIDATOR)
+    with (
+        up(app, tmp_path / "data", "--gateways", "1") as cluster,
+        Client(cluster.gateways) as client,
+    ):
+        for _ in range(3):
+            with pytest.raises(Aborted, match="closed"):
+                client.entity("till", "a").redeem(coupon={"code": "A"})
+
+
 THREAD = """
 import time
 
@@ -169,6 +204,12 @@ def test_a_large_tables_change_is_not_seen_if_there_was_no_time_to_look(tmp_path
     with scripts(tmp_path, "PRICES = [0] * 400_000") as run, ThreadPoolExecutor(3) as pool:
         assert {*pool.map(change, range(3))} == {"{'price': 8}"}
         assert run(show="ROWS[7]") == "{'price': 7}"
+
+
+def test_reading_a_rows_default_costs_no_restart(tmp_path: Path) -> None:
+    with scripts(tmp_path, "PRICES = [0] * 400_000") as run:
+        assert run("[Script('a').run('', '0') for _ in range(1000)]", "FEES[7]['fr']") == "0"
+    assert not any("restarts" in it.read_text() for it in (tmp_path / "data/logs").iterdir())
 
 
 def test_the_kit_fails_where_a_worker_would_abort() -> None:

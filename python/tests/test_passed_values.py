@@ -250,7 +250,8 @@ class Fan(BaseModel):
         (Seat, {"rowNumber": 1, "guests": 2}, None),
         (set[int], [1, 1], {1}),
         (bytes, "abcd", None),
-        (create_model("File", data=bytes), {"data": b"hello!"}, None),
+        (File := create_model("File", data=bytes), {"data": b"hello!"}, None),
+        (File, {"data": "hello!"}, File(data=b"hello!")),
         (create_model("Rate", it=float), {"it": Decimal("0.1234567890123456789012")}, None),
         (create_model("Counts", it=dict[int, int]), {"it": {"1": 2, "01": 3}}, None),
         (Wait := create_model("Wait", it=timedelta), {"it": 5}, Wait(it=5)),
@@ -294,6 +295,8 @@ def test_a_result_whose_json_is_right_reaches_only_clients(hint, value, read):
 class Tagged(BaseModel):
     tags: list[str] = Field(default_factory=lambda: ["new"])
     pickup: Pickup = Field(default_factory=Pickup)
+    fees: list[Decimal] = Field(default_factory=lambda: [Decimal(n) for n in range(2)])
+    names: list[str] = Field(default_factory=["a"].copy)
     day: date = Field(default_factory=lambda: date.today())
 
 
@@ -303,6 +306,11 @@ def test_a_member_stays_unset_if_the_callee_is_sure_to_make_the_same(is_in_root)
     found = travel(type(value), value)
     for way in "client", "argument", "timer", "job", "action":
         assert (found[way].root[0] if is_in_root else found[way]).model_fields_set == {"day"}
+
+
+def test_what_was_set_inside_a_default_arrives_as_set():
+    (value := Tagged()).pickup.desk = 1
+    assert travel(Tagged, value)["argument"].pickup.model_fields_set == {"desk"}
 
 
 def test_a_client_refuses_an_ordered_dict_that_a_gateway_would_sort():
