@@ -3,6 +3,7 @@
 mod after_a_crash;
 mod rig;
 mod side_by_side;
+mod under_up;
 
 use std::fs;
 
