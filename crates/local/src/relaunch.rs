@@ -6,14 +6,15 @@
 //! nodes run no application code, and change when they next start.
 //!
 //! If a successor fails, or the command ends, the successors are stopped instead. They are given up only
-//! once a gateway has shown that they have not taken over.
+//! once the control log has shown that they have not taken over. A gateway may be down, or behind.
 
 use std::path::Path;
+use std::thread;
 
-use anyhow::{anyhow, bail};
-use tracing::info;
+use anyhow::{Context, anyhow, bail};
+use tracing::{info, warn};
 
-use crate::readiness::{Check, Status, wait_until};
+use crate::readiness::{Check, Status};
 use crate::requests::{Caller, Request};
 use crate::supervisor::Supervisor;
 use crate::topology::WorkerFactory;
@@ -27,7 +28,13 @@ pub fn request(dir: &Path, version: u64) -> anyhow::Result<()> {
     Request::Upgrade(program, version).make(dir)
 }
 
+/// Reads which version runs this worker's cluster, now that the workers of the version `killed` are
+/// dead. It waits for as long as the log is unavailable. `None` means that they have the newest view
+/// but have made no cut, and that no other workers have taken their place yet.
+pub type SurvivingVersion = fn(worker: &Process, killed: u64) -> anyhow::Result<Option<u64>>;
+
 pub(crate) struct Relaunch<'a, 'b> {
+    pub(crate) surviving_version: SurvivingVersion,
     pub(crate) supervisor: &'a mut Supervisor,
     pub(crate) worker_factory: &'a mut WorkerFactory<'b>,
     pub(crate) gateways: &'a [String],
@@ -50,18 +57,21 @@ impl Relaunch<'_, '_> {
                 if let Some(failed) = self.supervisor.failed_successor() {
                     return Err(failure(failed));
                 }
-                if !caller.is_connected() && self.status().is_some() {
+                if !caller.is_connected() {
                     bail!("the upgrade command has ended");
                 }
-                // Only a gateway can tell `up` that the new version has taken over.
+                // `up` needs a gateway to see the handover.
                 self.tick(self.restart || self.status().is_none())?;
             }
             Ok(())
         });
         if let Err(error) = outcome {
             // The successors may take over before they stop. Then only they can replay their epochs.
-            let survivor = self.stop_successors().filter(|it| *it != version);
-            if !has_taken_over(self) {
+            let survivor = self.stop_successors(version).unwrap_or_else(|error| {
+                warn!("cannot tell which version runs the cluster: {error:#}");
+                has_taken_over(self).then_some(version)
+            });
+            if survivor != Some(version) {
                 survivor
                     .into_iter()
                     .for_each(|it| builds::keep_only(self.worker_factory.dir(), it));
@@ -94,8 +104,10 @@ impl Relaunch<'_, '_> {
             self.supervisor.stop_worker(&name);
         }
         if next.command().arg("has-actions").output()?.status.success() {
-            for runner in self.worker_factory.next_runners(self.gateways)? {
-                self.supervisor.start(runner)?;
+            for _ in 0..self.worker_factory.runners() {
+                if !self.supervisor.restart_stopped(Role::Runner) {
+                    self.supervisor.start(self.worker_factory.next_runner(self.gateways)?)?;
+                }
             }
         }
         Ok(())
@@ -110,17 +122,15 @@ impl Relaunch<'_, '_> {
         Ok(())
     }
 
-    /// Returns the version that goes on making cuts without the successors, once a gateway shows that.
-    fn stop_successors(&mut self) -> Option<u64> {
+    fn stop_successors(&mut self, version: u64) -> anyhow::Result<Option<u64>> {
         self.supervisor.kill_successors();
-        while self.status().is_none() && self.tick(true).is_ok() {}
-        // A gateway that has just come back is still reading the log.
-        std::thread::sleep(TUNING.startup.check_timeout);
-        let epoch = || self.status().map(|status| status.epoch);
-        let before = epoch();
-        let goes_on = wait_until(TUNING.supervisor.abandon_timeout, || epoch() > before);
-        let status = self.status().filter(|_| goes_on && before.is_some())?;
-        u64::from_str_radix(&status.version?, 16).ok()
+        let worker = self.supervisor.processes().into_iter().find(|it| it.role == Role::Worker);
+        let (worker, read) = (worker.context("it has no workers")?, self.surviving_version);
+        let reading = thread::spawn(move || read(&worker, version));
+        while !reading.is_finished() {
+            self.tick(self.restart)?;
+        }
+        reading.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
     fn status(&self) -> Option<Status> {

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use tracing::warn;
 
+use crate::Role;
 use crate::readiness::Status;
 use crate::supervisor::Supervisor;
 use crate::tuning::TUNING;
@@ -63,7 +64,7 @@ impl Shrink {
 
     fn restart_workers(&mut self, supervisor: &mut Supervisor) {
         for _ in supervisor.listed_workers()..self.from {
-            if supervisor.restart_stopped_worker() {
+            if supervisor.restart_stopped(Role::Worker) {
                 warn!("restarting a worker that has left, since the others may not hold the state");
                 (self.is_suspended, self.have_left) = (true, false);
             }

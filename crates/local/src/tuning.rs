@@ -56,9 +56,6 @@ pub(crate) struct SupervisorTuning {
     pub(crate) exit_timeout: Duration,
     /// How often nodes are polled. It bounds the time to notice a death or a signal.
     pub(crate) tick: Duration,
-    /// When an upgrade is abandoned, the wait for an epoch that shows which version runs. An idle
-    /// cluster has several a second.
-    pub(crate) abandon_timeout: Duration,
 }
 
 /// Starting a cluster, and requests to it.
@@ -103,7 +100,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         runner_grace: Duration::from_secs(15),
         exit_timeout: Duration::from_secs(30),
         tick: Duration::from_millis(50),
-        abandon_timeout: Duration::from_secs(2),
     },
     startup: StartupTuning {
         lock_timeout: Duration::from_secs(2),

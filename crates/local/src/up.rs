@@ -19,6 +19,7 @@ use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
 use crate::readiness::Check;
+use crate::relaunch::SurvivingVersion;
 use crate::requests::Requests;
 use crate::restore::{self, FinishRestore};
 use crate::supervisor::{ReplayRefused, Supervisor};
@@ -96,6 +97,14 @@ pub struct UpArgs {
 /// run. Returns whether it has.
 pub type Drain = fn(worker: &Process) -> bool;
 
+/// What `up` needs done in a cluster's log and store, whose formats this crate does not know.
+#[derive(Clone, Copy)]
+pub struct Operations {
+    pub finish_restore: FinishRestore,
+    pub drain: Drain,
+    pub surviving_version: SurvivingVersion,
+}
+
 /// Runs a cluster of this program, whose version has the hash `version`, until SIGTERM or SIGINT. It
 /// then calls `drain`, so that any version can start the cluster again.
 ///
@@ -103,15 +112,14 @@ pub type Drain = fn(worker: &Process) -> bool;
 pub fn run(
     args: &UpArgs,
     build: Build,
-    finish_restore: FinishRestore,
-    drain: Drain,
+    operations: Operations,
     version: u64,
 ) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let (own, interrupt) = (builds::keep_own(folder.path(), version)?.0, Interrupt::catch()?);
     let run = |program: &Program, purpose| {
         let launch = Launch { program: program.clone(), purpose };
-        run_once(args, build, finish_restore, drain, &folder, &interrupt, launch)
+        run_once(args, build, operations, &folder, &interrupt, launch)
     };
     let is_interrupted = || interrupt.comes_within(Duration::ZERO);
     let run_own = |purpose| {
@@ -165,8 +173,7 @@ enum Purpose {
 fn run_once(
     args: &UpArgs,
     build: Build,
-    finish_restore: FinishRestore,
-    drain: Drain,
+    Operations { finish_restore, drain, surviving_version }: Operations,
     folder: &Folder,
     interrupt: &Interrupt,
     Launch { program, purpose }: Launch,
@@ -228,6 +235,7 @@ fn run_once(
                 autoscaler,
                 gateways,
                 restart,
+                surviving_version,
             );
             keep_running(&mut supervisor, worker_manager, manifest, dir, restart, interrupt);
             supervisor.stop_runners();

@@ -9,15 +9,15 @@ use std::time::Instant;
 use anyhow::anyhow;
 use tracing::{info, warn};
 
-use crate::Interrupt;
 use crate::autoscaler::Autoscaler;
 use crate::readiness::Status;
-use crate::relaunch::Relaunch;
+use crate::relaunch::{Relaunch, SurvivingVersion};
 use crate::requests::{Caller, Request, Requests};
 use crate::shrink::Shrink;
 use crate::supervisor::Supervisor;
 use crate::topology::WorkerFactory;
 use crate::tuning::TUNING;
+use crate::{Interrupt, Role};
 
 pub(crate) struct WorkerManager<'a> {
     worker_factory: WorkerFactory<'a>,
@@ -25,6 +25,7 @@ pub(crate) struct WorkerManager<'a> {
     autoscaler: Option<Autoscaler>,
     gateways: Vec<String>,
     restart: bool,
+    surviving_version: SurvivingVersion,
     origin: Instant,
     last_reading: Instant,
     resizing: Option<Resizing>,
@@ -48,6 +49,7 @@ impl<'a> WorkerManager<'a> {
         autoscaler: Option<Autoscaler>,
         gateways: Vec<String>,
         restart: bool,
+        surviving_version: SurvivingVersion,
     ) -> Self {
         let (origin, last_reading, resizing) = (Instant::now(), Instant::now(), None);
         Self {
@@ -56,6 +58,7 @@ impl<'a> WorkerManager<'a> {
             autoscaler,
             gateways,
             restart,
+            surviving_version,
             origin,
             last_reading,
             resizing,
@@ -100,6 +103,7 @@ impl<'a> WorkerManager<'a> {
                 Request::Upgrade(next, version) => {
                     let Self { worker_factory, gateways, restart, .. } = self;
                     let mut relaunch = Relaunch {
+                        surviving_version: self.surviving_version,
                         supervisor,
                         worker_factory,
                         gateways,
@@ -156,7 +160,7 @@ impl<'a> WorkerManager<'a> {
         let present = supervisor.workers(true);
         present.iter().skip(workers).for_each(|name| supervisor.stop_worker(name));
         for _ in present.len()..workers {
-            if !supervisor.restart_stopped_worker() {
+            if !supervisor.restart_stopped(Role::Worker) {
                 supervisor.start(self.worker_factory.next_worker()?)?;
             }
         }

@@ -156,12 +156,15 @@ fn run<S: Subcommands>(
                 s3: cfg!(feature = "s3"),
                 has_actions: !application.actions().is_empty(),
             };
-            let finish_restore = crate::backup::restore::finish_for_up;
+            let operations = epochwright_local::up::Operations {
+                finish_restore: crate::backup::restore::finish_for_up,
+                drain: crate::upgrade::drain_for_shutdown,
+                surviving_version: crate::upgrade::surviving_version,
+            };
             epochwright_local::up::run(
                 &args,
                 build,
-                finish_restore,
-                crate::upgrade::drain_for_shutdown,
+                operations,
                 version_hash(application.version()),
             )
         }

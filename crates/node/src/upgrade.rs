@@ -89,6 +89,27 @@ pub(crate) fn drain_for_shutdown(worker: &Process) -> bool {
     })
 }
 
+/// See [`relaunch::SurvivingVersion`].
+pub(crate) fn surviving_version(worker: &Process, killed: u64) -> anyhow::Result<Option<u64>> {
+    let survivor = |control: &ControlLog| {
+        let has_view = control.view().is_some_and(|view| view.version() == killed);
+        control.version().filter(|version| *version == killed || !has_view)
+    };
+    let runtime = Runtime::new()?;
+    let outcome = runtime.block_on(async {
+        let cluster = Cluster::connect(&Addresses::of(worker)?).await?;
+        if let Some(version) = survivor(&cluster.current_control().await?) {
+            return Ok(Some(version));
+        }
+        // Their first cut may still be on its way, and counts unless another view comes first.
+        let decided = cluster.wait_for(|control| survivor(control).is_some());
+        drop(timeout(TUNING.upgrade.timeout, decided).await);
+        Ok(survivor(&cluster.current_control().await?))
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
 /// The check of `application` against a checkpoint with this schema.
 pub(crate) fn check_of(application: &Arc<dyn Application>, schema: &SchemaHistory) -> Check {
     let check = SchemaCheck::new(Arc::clone(application), schema);

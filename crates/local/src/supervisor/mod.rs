@@ -166,8 +166,12 @@ impl Supervisor {
         self.successors.iter().find(|node| node.has_failed()).map(|node| &node.process)
     }
 
+    /// They stay dead, unless they are promoted.
     pub(crate) fn kill_successors(&mut self) {
-        self.successors.iter_mut().for_each(Node::kill);
+        for successor in &mut self.successors {
+            successor.kill();
+            successor.lifecycle = Lifecycle::Gone;
+        }
     }
 
     pub(crate) fn forget_successors(&mut self) {
@@ -180,6 +184,7 @@ impl Supervisor {
             let name = &successor.process.name;
             if let Some(node) = self.nodes.iter_mut().find(|node| node.process.name == *name) {
                 node.kill();
+                successor.lifecycle = Lifecycle::Serving;
                 successor.poll_now(true);
                 *node = successor;
             }
@@ -198,10 +203,10 @@ impl Supervisor {
         self.nodes.iter_mut().for_each(|node| node.failed_to_leave = false);
     }
 
-    /// Restarts a worker that was stopped by scaling down. Returns false if there is none.
-    pub(crate) fn restart_stopped_worker(&mut self) -> bool {
-        let Some(node) = self.nodes.iter_mut().find(|node| node.is_worker_that_is(Lifecycle::Gone))
-        else {
+    /// Restarts a node that was stopped by scaling down or by an upgrade. Returns false if there is none.
+    pub(crate) fn restart_stopped(&mut self, role: Role) -> bool {
+        let mut nodes = self.nodes.iter_mut().filter(|node| node.process.role == role);
+        let Some(node) = nodes.find(|node| node.lifecycle == Lifecycle::Gone) else {
             return false;
         };
         node.lifecycle = Lifecycle::Serving;

@@ -27,7 +27,7 @@ pub(super) enum Lifecycle {
     Serving,
     /// The worker was told to stop, and is handing its partitions over.
     Leaving,
-    /// The worker has stopped. The next new worker reuses its name and ports.
+    /// The worker or runner has stopped. The next new one reuses its name and ports.
     Gone,
     /// The worker died and was replaced. It serves again if someone restarts it.
     Replaced,

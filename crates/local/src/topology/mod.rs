@@ -54,7 +54,7 @@ struct TopologyBuilder<'a> {
     program: Program,
     security: Security,
     ports: Ports,
-    /// Those of each upgrade get new names, since the old ones finish their attempts meanwhile.
+    /// How many have names. An upgrade needs more, since the old ones finish their attempts meanwhile.
     runners: usize,
     processes: Vec<Process>,
     checks: Vec<Check>,
@@ -102,7 +102,7 @@ impl<'a> Topology<'a> {
         }
         let gateways = builder.gateways(&gateway_ports, &layout, &storage);
         if build.has_actions {
-            builder.runners(&gateways)?;
+            (0..args.runners).try_for_each(|_| builder.runner(&gateways))?;
         }
         let (processes, checks) = (take(&mut builder.processes), take(&mut builder.checks));
         let replica_checks = take(&mut builder.replica_checks);
@@ -213,16 +213,13 @@ impl<'a> TopologyBuilder<'a> {
         urls
     }
 
-    fn runners(&mut self, gateways: &[String]) -> anyhow::Result<()> {
-        for _ in 0..self.args.runners {
-            let name = format!("runner-{}", self.runners);
-            self.runners += 1;
-            let (metrics, gateways) =
-                (self.free_address(&name, 1)?.to_string(), gateways.join(","));
-            let words = ["runner", "--gateways", &gateways, "--metrics-listen", &metrics];
-            let url = self.security.url(&metrics);
-            self.add(&name, Role::Runner, &words, None).metrics = Some(format!("{url}/metrics"));
-        }
+    fn runner(&mut self, gateways: &[String]) -> anyhow::Result<()> {
+        let name = format!("runner-{}", self.runners);
+        self.runners += 1;
+        let (metrics, gateways) = (self.free_address(&name, 1)?.to_string(), gateways.join(","));
+        let words = ["runner", "--gateways", &gateways, "--metrics-listen", &metrics];
+        let url = self.security.url(&metrics);
+        self.add(&name, Role::Runner, &words, None).metrics = Some(format!("{url}/metrics"));
         Ok(())
     }
 

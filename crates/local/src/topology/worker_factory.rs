@@ -39,9 +39,14 @@ impl WorkerFactory<'_> {
         Ok(self.builder.processes.pop().expect("the worker was just added"))
     }
 
-    pub(crate) fn next_runners(&mut self, gateways: &[String]) -> anyhow::Result<Vec<Process>> {
-        self.builder.runners(gateways)?;
-        Ok(std::mem::take(&mut self.builder.processes))
+    /// How many runners a version with actions gets.
+    pub(crate) fn runners(&self) -> u16 {
+        self.builder.args.runners
+    }
+
+    pub(crate) fn next_runner(&mut self, gateways: &[String]) -> anyhow::Result<Process> {
+        self.builder.runner(gateways)?;
+        Ok(self.builder.processes.pop().expect("the runner was just added"))
     }
 
     /// The same worker with another program, and with ports and a folder that let both run at once.

@@ -243,6 +243,12 @@ impl Cluster {
         Ok((taken.context(advice)??, lease))
     }
 
+    /// The control log with every record that was appended before this call.
+    pub(crate) async fn current_control(&self) -> Result<ControlLog, LogError> {
+        let ours = HeldLease::new(Arc::clone(&self.log), Purpose::Released).repeat().await?;
+        Ok(self.wait_for(|control| control.next_offset() > ours).await)
+    }
+
     /// Pins a [fresh checkpoint](Self::fresh_checkpoint).
     pub(crate) async fn pin_checkpoint(&self) -> anyhow::Result<Pinned> {
         let (fresh, asking) = self.fresh_checkpoint().await?;
