@@ -115,10 +115,14 @@ async fn into_log_and_store(
 ) -> anyhow::Result<()> {
     let connecting = async {
         let log = addresses.connect_log().await?;
-        ensure_empty(&*log).await.map(|()| log)
+        let is_finished = is_finished(&*log, &addresses.store, backup).await?;
+        if !is_finished {
+            ensure_empty(&*log).await?;
+        }
+        anyhow::Ok((!is_finished).then_some(log))
     };
     let log = timeout(TUNING.remote.outage_timeout, connecting).await;
-    let log = log.context("the log does not answer")??;
+    let Some(log) = log.context("the log does not answer")?? else { return Ok(()) };
     let store = open_with_retries(&addresses.store)?;
     if store.list().await?.is_empty() {
         store.put(&format!("{}{}", choice(source), backup.name.number), Bytes::new()).await?;
@@ -138,6 +142,26 @@ async fn fill_store(
     let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let filled = with_progress(backups, backups.restore(backup, &target, log, now)).await;
     filled.with_context(|| format!("cannot restore into {store}"))
+}
+
+/// Whether an earlier run has done all of this restore, perhaps without learning so, and no node has
+/// written to the control log since.
+async fn is_finished(log: &dyn Log, store: &StoreAddress, backup: &Backup) -> anyhow::Result<bool> {
+    let bounds = until_available(|| log.bounds(Stream::Control)).await?;
+    if bounds.start > 0 || bounds.is_empty() || store.folder().is_some_and(|it| !it.exists()) {
+        return Ok(false);
+    }
+    let point = match snapshots(open_with_retries(store)?).restore_point().await {
+        Ok(point) if point == backup.point.restored_at(point.epoch) => point,
+        Err(error) if error.is_transient() => return Err(error.into()),
+        _ => return Ok(false),
+    };
+    let ours = &point.first_record(log.shards()).encode();
+    let has_only_ours = || {
+        let records = log.read(Stream::Control, 0).take(bounds.end as usize);
+        records.try_all(move |record| std::future::ready(record.bytes == *ours))
+    };
+    Ok(until_available(has_only_ours).await?)
 }
 
 /// Old input would run again, and old events would be mistaken for the restored cluster's.
