@@ -71,7 +71,7 @@ use tokio::task::JoinSet;
 pub use command::Args;
 pub use control::follow_control;
 use epochwright_api::limits;
-pub use events::cursor_offsets;
+pub use events::{cursor_offsets, epoch_of};
 pub use http::{Access, serve_metrics};
 pub use openapi::openapi;
 

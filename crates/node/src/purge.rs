@@ -23,7 +23,7 @@ use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, Purpose};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Leftovers, Request};
 use epochwright_gateway::cursor_offsets;
-use epochwright_log::Stream;
+use epochwright_log::{Offset, Stream};
 use epochwright_snapshot::{Error, ReplacedObjects, Snapshots, remove_old_versions};
 use futures::future::{FutureExt, try_join_all, try_join3};
 use tokio::time::sleep;
@@ -91,31 +91,31 @@ async fn erase_leftovers(cluster: &Cluster, snapshots: &Snapshots) -> anyhow::Re
         let pinned = cluster.pin_checkpoint().await?;
         let found = ask_to_erase(cluster, snapshots, &pinned).await;
         pinned.lease.release().await;
-        if !found? {
-            return Ok(());
-        }
+        let Some(last) = found? else { return Ok(()) };
         eprintln!("Erasing the data that upgrades have dropped or replaced.");
+        // A drained cluster takes checkpoints, but no input.
+        cluster.reporting_stalls(cluster.next_cut(|cut| cut.ends[0] > last)).await;
     }
 }
 
-/// Returns whether there was anything.
+/// Returns the offset of the last request, if there was anything to erase.
 async fn ask_to_erase(
     cluster: &Cluster,
     snapshots: &Snapshots,
     Pinned { checkpoint, control, .. }: &Pinned,
-) -> anyhow::Result<bool> {
-    let Some(leftovers) = Leftovers::of(control.schema()) else { return Ok(false) };
+) -> anyhow::Result<Option<Offset>> {
+    let Some(leftovers) = Leftovers::of(control.schema()) else { return Ok(None) };
     let ids = Vec::from_iter((0..).take(checkpoint.view.placement.owners.len()));
-    let mut has_found = false;
+    let mut last = None;
     for some in ids.chunks(TUNING.remote.scanned_partitions) {
         let partitions = with_retries(|| snapshots.load_without_values(checkpoint, some)).await?;
         for record in leftovers.erasures(&partitions).into_iter().map(Bytes::from) {
-            until_available(|| cluster.log.append(Stream::Shard(0), record.clone())).await?;
+            let append = || cluster.log.append(Stream::Shard(0), record.clone());
+            last = Some(until_available(append).await?);
             sleep(TUNING.remote.erasure_pause).await;
-            has_found = true;
         }
     }
-    Ok(has_found)
+    Ok(last)
 }
 
 async fn purge_store(
@@ -260,7 +260,7 @@ async fn drop_events<'a>(cluster: &Cluster, option: &'a str) -> anyhow::Result<&
     let (topic, cursor) = option.split_once('=').with_context(wrong)?;
     let firsts = until_available(|| cursor_offsets(cursor, topic, &*cluster.log, &cluster.control));
     let firsts = firsts.await?.with_context(wrong)?;
-    let dropping = through_outage(|| cluster.topic(topic).drop_before(&firsts));
+    let dropping = cluster.topic(topic).purge_before(&firsts);
     let dropped = cluster.reporting_stalls(dropping).await;
     let dropped = dropped.with_context(|| format!("cannot drop the events of `{topic}`"))?;
     eprintln!("Events: dropped {dropped} from `{topic}`.");

@@ -33,6 +33,7 @@ use self::cursor::Cursor;
 use self::kept::{Kept, Shown};
 pub(crate) use self::reader::Lines;
 use self::reader::Reader;
+pub use self::reader::epoch_of;
 use crate::backpressure::{Charge, Shares, Token};
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;

@@ -283,7 +283,8 @@ impl Reader {
     }
 }
 
-fn epoch_of(event: &[u8]) -> Option<Epoch> {
+/// The epoch of a topic's record, if that is an event.
+pub fn epoch_of(event: &[u8]) -> Option<Epoch> {
     let digits = event.strip_prefix(br#"{"position":["#)?.split(|&byte| byte == b',').next()?;
     str::from_utf8(digits).ok()?.parse().ok()
 }

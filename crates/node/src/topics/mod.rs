@@ -10,13 +10,11 @@
 pub(crate) mod accept_loss;
 pub(crate) mod beginning;
 pub(crate) mod keeper;
+mod purge;
 
 use std::ops::Range;
 
-use epochwright_cluster::{
-    ControlLog, ControlRecord, Cut, Loss, TopicChange, TopicLedger, TopicRecord,
-};
-use epochwright_engine::Epoch;
+use epochwright_cluster::{ControlLog, ControlRecord, TopicChange, TopicLedger, TopicRecord};
 use epochwright_log::{Log, LogError, Offset, Stream, digest, is_filler, records_at};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -40,52 +38,6 @@ struct Survey {
 }
 
 impl Topic<'_> {
-    /// Drops the events before these offsets, and has the log delete them. Returns how many there were.
-    pub(crate) async fn drop_before(self, firsts: &[Offset]) -> Result<u64, LogError> {
-        // A full log takes the events that are still waiting only after the first step.
-        let dropped = self.drop_and_fence(firsts, None).await?;
-        self.drop_and_fence(firsts, Some(self.await_publication().await?)).await?;
-        Ok(dropped)
-    }
-
-    /// The topic must have all events from before `published`.
-    async fn drop_and_fence(
-        self,
-        firsts: &[Offset],
-        published: Option<Epoch>,
-    ) -> Result<u64, LogError> {
-        let mut dropped = 0;
-        loop {
-            let Survey { ledger, bounds, record, .. } = self.survey().await?;
-            let Some(mut record) = record.filter(|it| it.loss != Some(Loss::Replaced)) else {
-                return Err(LogError::Refused(Loss::advice(self.name)));
-            };
-            dropped = dropped.max(self.move_starts(&mut record, &bounds, firsts).await?);
-            if let Some(epoch) = published {
-                record.fence(epoch, bounds.iter().map(|kept| kept.end).collect());
-            }
-            if ledger.get(self.name) == Some(&record) {
-                return self.trim(&record).await.map(|()| dropped);
-            }
-            self.propose(&ledger, ledger.change(self.name, Some(record))).await?;
-        }
-    }
-
-    /// Returns an epoch after that of every event in the topic, once the topic has all events before it.
-    async fn await_publication(self) -> Result<Epoch, LogError> {
-        let (end, mut control) =
-            (self.log.bounds(Stream::Control).await?.end, self.control.clone());
-        let published = async {
-            let next =
-                control.wait_for(|it| it.next_offset() >= end).await.ok()?.last_cut()?.epoch + 1;
-            let has_all =
-                |cut: &Cut| cut.epoch >= next && cut.events.has_published(self.name, next);
-            control.wait_for(|it| it.last_cut().is_some_and(has_all)).await.ok().map(|_| next)
-        };
-        let published = timeout(TUNING.topics.change_timeout, published).await.ok().flatten();
-        published.ok_or_else(|| LogError::Unavailable("events are still being published".into()))
-    }
-
     async fn survey(self) -> Result<Survey, LogError> {
         let (control, topics) = (self.control.borrow().clone(), self.log.topics());
         let incarnation = topics.incarnation(self.name).await?;

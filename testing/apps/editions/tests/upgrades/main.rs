@@ -1,6 +1,7 @@
 //! Changes of version on real processes, under load.
 
 mod after_a_crash;
+mod repeats;
 mod rig;
 mod side_by_side;
 mod under_up;
