@@ -32,6 +32,7 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 | A flag on an instance of a class with a library's base stayed set, while its table was emptied. | Such an instance's attributes are watched if the application's code mentions them and the base's does not. |
 | A logger that is set up on first use gained a handler in each call. | A logger's handlers and filters are watched once a function adds one. Another library's object is still set up again in each call, which may raise. |
 | One miss in a `defaultdict` that is a large table's row restarted the worker, and slowed it for good. | Such a row says itself that it has changed. |
+| A loop over a filled `OrderedDict` or `deque` raised after its first call of another entity. | The function gets back the count of changes too, and a deque's very blocks. |
 | Iterators in defaults and factories, and data under a class's special names, were missed. | They are watched. |
 | Large tables slowed a lone client: 27 ms a call for 2.4 with 300,000 dicts, and 51 ms with a million frozen dataclasses. | Frozen rows are not watched. Dicts are compared through a denser list, but still cost each step time. |
 
@@ -51,5 +52,6 @@ Seconds for 10,000 calls from one Python client, in a debug build on a busy mach
 ## Other code that changes modules
 
 - **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile.
-- **A thread** of the application owns whatever changes between two functions, and that is no longer watched. If a thread may have run during a function, a change is undone but aborts nothing.
+- **A thread** of the application owns whatever changes between two functions, and that is no longer watched. If a thread may have run during a function, a change is undone. It aborts only once the worker has seen a function change that variable alone.
+  Without that memory, a fifth of equal calls committed and the rest aborted. A worker's first such calls can still go either way.
 - **The test kit** undoes changes in only one of its two other processes. Tests use globals for mocks and spies, so their own process is left alone. An outcome that depends on a change then differs between the two, and fails the test.

@@ -27,6 +27,7 @@ class Keeper:
         self._saved: tuple[list[Saved], list[Saved]] = [], []
         self._search = Search(self._watch)
         self._reported: set[str] = set()
+        self._changed_by_functions: set[str] = set()
 
     def keep(self, changed: list[int]) -> None:
         """Takes the present state as loaded, after an import."""
@@ -80,10 +81,12 @@ class Keeper:
         for change in changes:
             change.redo()
 
-    def undo(self, changed: list[int]) -> str | None:
-        """Returns why the function must abort, if it must."""
+    def undo(self, changed: list[int], was_alone: bool) -> str | None:
+        """Returns why the function must abort, if it must. A thread's change is no reason."""
         changes = self.set_aside(changed)
-        if wrong := [it.name for it in changes if not it.is_filling]:
+        wrong = {it.name for it in changes if not it.is_filling}
+        self._changed_by_functions.update(wrong if was_alone else ())
+        if wrong := wrong & self._changed_by_functions:
             return outliving(min(wrong))
         # Merely reading a `defaultdict` adds to it.
         is_reading = all(isinstance(self._find(it).target, defaultdict) for it in changed)

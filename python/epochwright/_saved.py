@@ -131,6 +131,20 @@ class SavedDeque(Saved):
     __slots__ = ()
     part = "deque"
 
+    def undo(self) -> Change | None:
+        """A loop over it may be under way, so the function gets its very items back."""
+        if self._is_as_saved(made := self._read()):
+            return None
+        _native.swap_deques(self.target, other := deque(saved := self.contents), False)
+
+        def redo() -> None:
+            if self.contents is saved:
+                _native.swap_deques(self.target, other, True)
+            else:
+                self._merge(saved, made)
+
+        return Change(self.name, self._is_filled(made), redo)
+
     def _read(self) -> _Entries:
         return tuple(deque.__iter__(self.target))
 
@@ -142,6 +156,18 @@ class SavedDeque(Saved):
 class SavedOrderedDict(Saved):
     __slots__ = ()
     part = "ordered"
+
+    def undo(self) -> Change | None:
+        """A loop over it may be under way, which must not notice that it was filled again."""
+        count = _native.change_count(self.target, None)
+        if not (change := super().undo()):
+            return None
+
+        def redo() -> None:
+            change.redo()
+            _native.change_count(self.target, count)
+
+        return change._replace(redo=redo)
 
     def _read(self) -> _Entries:
         return tuple(itertools.chain.from_iterable(OrderedDict.items(self.target)))

@@ -138,7 +138,7 @@ mod _native {
         recursion::{add_frames, call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},
         stamp::dict_version,
-        tables::{SetTable, entries_after},
+        tables::{SetTable, change_count, entries_after, swap_deques},
         warn,
     };
 

@@ -38,6 +38,8 @@ static TURN: std::sync::Mutex<bool> = std::sync::Mutex::new(true);
 
 thread_local! {
     static HAS_TURN: Cell<bool> = const { Cell::new(false) };
+    /// Its [`waits`] when its turn began, if the application has threads.
+    static WAITS_BEFORE: Cell<Option<i64>> = const { Cell::new(None) };
     static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
 }
 
@@ -151,7 +153,8 @@ impl Keeper {
         let mut problem = None;
         // What is taken out of a table may have a finalizer, which may change more.
         for changed in (0..8).map(|_| self.changed(py, false)).take_while(|it| !it.is_empty()) {
-            problem = problem.or(self.ask(py, "undo", (changed,)).extract().ok());
+            let was_alone = WAITS_BEFORE.get().is_none_or(|before| before == waits());
+            problem = problem.or(self.ask(py, "undo", (changed, was_alone)).extract().ok());
         }
         problem
     }
@@ -174,18 +177,17 @@ pub(crate) fn as_loaded<T>(py: Python<'_>, run: impl FnOnce() -> T) -> (T, Optio
     }
     let _has_turn = HasTurn;
     let mut turn = TURN.lock_py_attached(py).unwrap_or_else(|it| it.into_inner());
-    let has_threads = keeper.count_threads.call0(py).and_then(|it| it.is_truthy(py));
-    let has_threads = std::mem::replace(&mut *turn, has_threads.unwrap_or(true)) || *turn;
+    let has_threads =
+        keeper.count_threads.call0(py).and_then(|it| it.is_truthy(py)).unwrap_or(true);
     let waits_before = has_threads.then(waits);
-    if has_threads {
+    if std::mem::replace(&mut *turn, has_threads) || has_threads {
         keeper.leave_to_threads(py, false);
     }
     if IS_NEW_THREAD.replace(false) {
         keeper.ask(py, "watch_this_thread", ());
     }
-    let (returned, problem) = (run(), keeper.undo(py));
-    // If another thread may have run meanwhile, the change may be that thread's.
-    (returned, problem.filter(|_| waits_before.is_none_or(|before| before == waits())))
+    WAITS_BEFORE.set(waits_before);
+    (run(), keeper.undo(py))
 }
 
 /// How often this thread has waited, as it must whenever another takes the interpreter's lock from it.

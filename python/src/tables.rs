@@ -1,10 +1,11 @@
-//! The exact layout of a dict or a set, which decides its order and where a loop over it stands.
+//! The exact layout of a collection, which decides its order and where a loop over it stands.
 
 #![allow(unsafe_code)]
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{ptr, slice};
 
-use pyo3::exceptions::PyMemoryError;
+use pyo3::exceptions::{PyMemoryError, PyTypeError};
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PySet, PyTuple};
@@ -41,6 +42,46 @@ pub(crate) fn entries_after<'py>(
         }
     });
     Ok((same, PyTuple::new(dict.py(), rest)?))
+}
+
+/// The object as words, if it is an instance of this class of `collections`.
+fn words_of(object: &Bound<'_, PyAny>, class: &str) -> PyResult<*mut usize> {
+    let class = object.py().import("_collections")?.getattr(class)?;
+    let words = object.get_type().is_subclass(&class)?.then(|| object.as_ptr().cast());
+    words.ok_or_else(|| PyTypeError::new_err("it has another class"))
+}
+
+/// The count by which a loop over an `OrderedDict` notices changes. It is then set to `wanted`, if given.
+#[pyfunction]
+pub(crate) fn change_count(ordered: &Bound<'_, PyAny>, wanted: Option<usize>) -> PyResult<usize> {
+    const COUNT: usize = 11;
+    // SAFETY: every version has it there. A loop keeps only a key, so any count is safe.
+    unsafe {
+        let count = words_of(ordered, "OrderedDict")?.add(COUNT);
+        Ok(count.replace(wanted.unwrap_or(*count)))
+    }
+}
+
+/// Swaps the items of two deques. A loop over the first can go on once they are swapped back.
+#[pyfunction]
+pub(crate) fn swap_deques(
+    one: &Bound<'_, PyAny>,
+    other: &Bound<'_, PyAny>,
+    is_back: bool,
+) -> PyResult<()> {
+    /// Its length, its ends and its count of changes.
+    const ITEMS: std::ops::RangeInclusive<usize> = 2..=7;
+    static SWAPS: AtomicUsize = AtomicUsize::new(1);
+    let (one, other) = (words_of(one, "deque")?, words_of(other, "deque")?);
+    // SAFETY: every version has them there. A loop points into the items, but first compares the count,
+    // which is one that no loop has.
+    unsafe {
+        if !is_back {
+            *other.add(*ITEMS.end()) = SWAPS.fetch_add(1, Relaxed) << 32;
+        }
+        ITEMS.for_each(|at| ptr::swap(one.add(at), other.add(at)));
+    }
+    Ok(())
 }
 
 /// The interpreter's `PySetObject`, which is the same in every version.

@@ -123,6 +123,12 @@ def test_a_loop_over_a_defaultdict_skips_nothing_when_its_callees_read_that(run:
     assert run(own, f"''.join(it for it in RATES if {callee})") == "'abcyz'"
 
 
+@pytest.mark.parametrize(("fill", "count"), [("RECENT.update(c=3)", 3), ("QUEUE.append(0)", 201)])
+def test_a_loop_over_what_was_filled_in_survives_its_calls(run: Run, fill: str, count: int) -> None:
+    loop = f"sum(1 for _ in {fill.partition('.')[0]} if Script('a').run('', '0'))"
+    assert run(fill, loop) == str(count)
+
+
 def test_a_table_that_is_filled_on_first_use_agrees_with_its_flag(run: Run) -> None:
     assert [run(show="gross(100)") for _ in range(3)] == ["119"] * 3
 
@@ -191,6 +197,13 @@ def test_a_threads_changes_abort_no_call_and_the_rest_is_still_undone(tmp_path: 
             assert (
                 run("time.sleep(0.02); NESTED[0]['rows'].append(1)", "NESTED[0]['rows']") == "[1]"
             )
+
+        # Each worker must first have seen the change while no other thread ran.
+        for _ in range(100):
+            with contextlib.suppress(Aborted):
+                run("global COUNT; COUNT += 1")
+        with pytest.raises(Aborted, match="not_deterministic"):
+            run("global COUNT; COUNT += 1; time.sleep(0.02)")
 
 
 def test_a_large_tables_change_is_not_seen_if_there_was_no_time_to_look(tmp_path: Path) -> None:
