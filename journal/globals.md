@@ -22,7 +22,7 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 | flaw | now |
 |---|---|
 | Putting a `defaultdict` back under a caller's loop closed a gap in it. The loop skipped an entry, and 30 of 100 cents vanished. | Gaps are closed at load, and each entry goes back to its own place. A set gets its very table back, and so its order. |
-| The search stopped at 4,096 objects, and missed some kinds. A table was emptied while its flag stayed set, so equal calls committed 119 and then 100. | The search has no bound, and covers closures, slots, functions' attributes and `threading.local`. It never enters a library's object, which could be undone only in part. |
+| The search stopped at 4,096 objects, and missed some kinds. A table was emptied while its flag stayed set, so equal calls committed 119 and then 100. | The search covers closures, slots, functions' attributes and `threading.local`. It never enters a library's object, which could be undone only in part. |
 | One missing key in a `defaultdict` of 300,000 rows cost 0.3 s. | Only the changed end of a dict is rewritten. Finding that still took 2.6 ms, so a large `defaultdict` also notes the keys that it adds. |
 
 ## What an independent check of the second found
@@ -34,11 +34,19 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 | One miss in a `defaultdict` that is a large table's row restarted the worker, and slowed it for good. | Such a row says itself that it has changed. |
 | A loop over a filled `OrderedDict` or `deque` raised after its first call of another entity. | The function gets back the count of changes too, and a deque's very blocks. |
 | Iterators in defaults and factories, and data under a class's special names, were missed. | They are watched. |
-| Large tables slowed a lone client: 27 ms a call for 2.4 with 300,000 dicts, and 51 ms with a million frozen dataclasses. | Frozen rows are not watched. Dicts are compared through a denser list, but still cost each step time. |
+| Large tables slowed a lone client: 27 ms a call for 2.4 with 300,000 dicts, and 51 ms with a million frozen dataclasses. | Frozen rows are not watched. Nor are the rows of the largest tables. |
+
+## Where nothing is undone
+
+Mending those cases did not end their kind. A flag can live in any library's object, and undoing the rest then makes a call commit a wrong answer, which is worse than the bug.
+So a worker works out by names which functions can reach an object or a module that it does not watch (`_reach.py`). All of such a function's changes stay, as they always did, and the worker logs a warning.
+A list says which packages keep no state. Code that hides its names behind `eval` or `getattr` can still be undone in part.
 
 ## Large tables
 
-Comparing 300,000 mutable rows takes milliseconds, and correct programs would pay that for each function. So rows are compared after a function only within a twentieth of the time.
+A table with over 50,000 mutable rows counts as such an object. Comparing 300,000 in each step made a lone client's calls ten times slower. The last row below was measured before that limit.
+
+Correct programs should not pay for smaller tables in each function either. So rows are compared after a function only within a twentieth of the time.
 Otherwise they are compared once, before the worker sends anything. A change that is found so late may have been seen, so the worker restarts without sending. From then on it compares everything after each function, and never restarts for this again.
 
 Seconds for 10,000 calls from one Python client, in a debug build on a busy machine, one run each:
@@ -52,6 +60,6 @@ Seconds for 10,000 calls from one Python client, in a debug build on a busy mach
 ## Other code that changes modules
 
 - **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile.
-- **A thread** of the application owns whatever changes between two functions, and that is no longer watched. If a thread may have run during a function, a change is undone. It aborts only once the worker has seen a function change that variable alone.
-  Without that memory, a fifth of equal calls committed and the rest aborted. A worker's first such calls can still go either way.
+- **A thread** of the application owns whatever changes between two functions, and that is no longer watched. A change during a function may be the thread's too.
+  At first a change aborted unless a thread might have run, and the scheduler so decided whether a call committed. Beside a thread, a change is now undone only if its function has failed and has never waited.
 - **The test kit** undoes changes in only one of its two other processes. Tests use globals for mocks and spies, so their own process is left alone. An outcome that depends on a change then differs between the two, and fails the test.

@@ -12,9 +12,8 @@ A first attempt gave wrong answers, and that page says why.
 
 **Test.** `python/tests/test_module_state.py`, which also passed on Python 3.13 and 3.14, and `test_each_call_has_its_own_default`.
 
-**Cost.** A memo of the application's own no longer saves work between calls, and a global counter aborts. A worker with 300,000 mutable rows starts about 3 s later, and takes 0.5 to 1 KB more for each.
+**Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A global counter aborts. A watched row takes up to 1 KB more.
 
-**Still open.** State that a library or C code holds is not watched, such as an attribute that a function sets on a logger, or a NumPy array. Undoing a part of it could leave the library wrong.
-So a function that sets up both such an object and a global variable on first use is undone in part, and later calls may fail or answer differently. Before this fix, they did not.
-Nor is what a thread of the application changes too, or [a Rust static](leads-engine.md). A busy gateway may undo a validator's change to a large table late.
-`test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` is expected to fail.
+**Still open.** State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](leads-engine.md).
+To undo only a part of a change gives wrong answers. So all changes stay if the function can reach such state, and most stay if the application has a thread.
+A busy gateway may undo a validator's change to a table's row late. `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` is expected to fail.

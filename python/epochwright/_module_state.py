@@ -4,6 +4,8 @@
 of a function's changes are in place or none is, so a table always agrees with the flag that says
 that it is filled. A function that has done more than fill in what was missing aborts, since it
 counts on a change that does not last.
+
+So a function that can reach unwatched state keeps all its changes; see `_reach.py`.
 """
 
 import functools
@@ -27,7 +29,6 @@ class Keeper:
         self._saved: tuple[list[Saved], list[Saved]] = [], []
         self._search = Search(self._watch)
         self._reported: set[str] = set()
-        self._changed_by_functions: set[str] = set()
 
     def keep(self, changed: list[int]) -> None:
         """Takes the present state as loaded, after an import."""
@@ -58,11 +59,20 @@ class Keeper:
 
         setattr(logging.Logger, method, watch_and_call)
 
-    def leave_to_threads(self, changed: list[int]) -> None:
-        """What has changed between two functions belongs to a thread of the application."""
+    def leave(self, changed: list[int]) -> None:
+        """Lets these changes stay, and stops watching what has changed."""
         for saved in map(self._find, changed):
-            is_watched = not saved.has_changed() or saved.ignore_changes()
+            places = saved.changed_places()
+            for place in places:
+                self._search.reach.add_unwatched(place)
+            is_watched = not places or saved.ignore_changes()
             _native.renew_stamp(saved.number, saved.stamped(), saved.part if is_watched else None)
+
+    def can_undo(self, function: str | None) -> bool:
+        """Whether all that it can have changed is watched."""
+        if (is_partial := self._search.reach.is_unwatched(function)) and function:
+            self._warn(f"`{function}` changes a global variable, which no abort undoes")
+        return not is_partial
 
     def has_a_row_changed(self, changed: list[int]) -> bool:
         if has_changed := any(self._find(it).has_changed() for it in changed):
@@ -81,19 +91,21 @@ class Keeper:
         for change in changes:
             change.redo()
 
-    def undo(self, changed: list[int], was_alone: bool) -> str | None:
-        """Returns why the function must abort, if it must. A thread's change is no reason."""
+    def undo(self, changed: list[int]) -> str | None:
+        """Returns why the function must abort, if it must."""
         changes = self.set_aside(changed)
-        wrong = {it.name for it in changes if not it.is_filling}
-        self._changed_by_functions.update(wrong if was_alone else ())
-        if wrong := wrong & self._changed_by_functions:
+        if wrong := [it.name for it in changes if not it.is_filling]:
             return outliving(min(wrong))
         # Merely reading a `defaultdict` adds to it.
-        is_reading = all(isinstance(self._find(it).target, defaultdict) for it in changed)
-        for name in () if is_reading else {it.name for it in changes} - self._reported:
-            self._reported.add(name)
-            _native.warn(f"what a function adds to `{name}` lasts only until it returns")
+        if not all(isinstance(self._find(it).target, defaultdict) for it in changed):
+            for change in changes:
+                self._warn(f"what a function adds to `{change.name}` lasts only until it returns")
         return None
+
+    def _warn(self, text: str) -> None:
+        if text not in self._reported:
+            self._reported.add(text)
+            _native.warn(text)
 
     def _find(self, number: int) -> Saved:
         return self._saved[number % 2][number // 2]

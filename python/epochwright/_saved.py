@@ -81,6 +81,9 @@ class Saved:
     def has_changed(self) -> bool:
         return not self._is_as_saved(self._read())
 
+    def changed_places(self) -> list[str]:
+        return [self.name] if self.has_changed() else []
+
     def undo(self) -> Change | None:
         saved, made = self.contents, self._read()
         if self._is_as_saved(made):

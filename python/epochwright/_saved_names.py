@@ -13,7 +13,7 @@ from ._saved import MISSING, Change, Saved, fills
 #: By class: the attributes of its instances that Python or the runtime keeps.
 _NOT_OWN: dict[type, Iterable[str]] = {
     object: ["__annotations__"],
-    ModuleType: ["__builtins__", "__path__", "__warningregistry__"],
+    ModuleType: ["__builtins__", "__loader__", "__path__", "__spec__", "__warningregistry__"],
     enum.Enum: ["_inverted_"],
     enum.EnumType: ["_member_map_", "_value2member_map_"],
     type(Entity): Entity.__annotations__,
@@ -41,7 +41,8 @@ class SavedNames(Saved):
 
     def named_parts(self) -> Iterator[tuple[str, Any]]:
         for name, value in self.contents.items():
-            if self._is_watched(name) or callable(value) or type(value) is classmethod:
+            is_method = type(self) is SavedClass and (callable(value) or type(value) is classmethod)
+            if is_method or self._is_watched(name):
                 yield (self.name if name == "__wrapped__" else f"{self.name}.{name}"), value
 
     def replace(self, part: object, other: object) -> None:
@@ -49,6 +50,9 @@ class SavedNames(Saved):
 
     def has_changed(self) -> bool:
         return bool(self._changed())
+
+    def changed_places(self) -> list[str]:
+        return [f".{name}" for name in self._changed()]
 
     def undo(self) -> Change | None:
         if not (made := self._changed()):

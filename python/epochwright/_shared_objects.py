@@ -10,6 +10,7 @@ import enum
 import functools
 import gc
 import itertools
+import logging
 import random
 import sys
 import types
@@ -22,11 +23,14 @@ import msgspec
 from . import _ambient, _native, _owners, _pydantic, _saved
 from ._code import names_in
 from ._hints import member_names
+from ._reach import Reach, imports_in, is_stateless
 from ._saved import Saved, SavedSlots
 from ._saved_names import SavedClass, SavedNames
 
 #: A collection with more parts than this is a table, and they are its rows.
 _TABLE = 200
+#: Beyond this many, a table's mutable rows are not watched, since that would slow every call.
+_MAX_ROWS = 50_000
 _SINGLE: frozenset[type] = frozenset((str, int, float, bool, bytes, types.NoneType, object))
 _CONTAINERS: dict[type, type[Saved]] = {
     OrderedDict: _saved.SavedOrderedDict,
@@ -90,6 +94,9 @@ class Search:
         #: By `id`. Holding them keeps their `id`s from being reused.
         self._seen: dict[int, object] = {}
         self._modules: set[str] = set()
+        self.reach = Reach()
+        #: Where each object was first found, by `id`, unless that is in a row.
+        self._places: dict[int, str] = {}
         self._waiting: deque[tuple[Iterable[Any], str, bool, Saved | None]] = deque()
         self._is_in_row = False
         self._looks: dict[type, _Look | None] = dict.fromkeys(_SINGLE)
@@ -137,6 +144,12 @@ class Search:
             parts, name, self._is_in_row, holder = self._waiting.popleft()
             parts = [it for it in parts if type(it) not in _SINGLE]
             self._is_in_row |= len(parts) > _TABLE
+            hashing: object = parts and type(parts[0]).__hash__
+            if len(parts) > _MAX_ROWS and hashing in (None, object.__hash__):
+                self.reach.add_unwatched(name)
+                continue
+            for part in {type(it): it for it in parts}.values() if self._is_in_row else parts:
+                self._note_reach(part, name)
             for part in parts:
                 if (kind := type(part)) not in self._looks:
                     self._looks[kind] = self._look_for(kind)
@@ -149,6 +162,31 @@ class Search:
                     if inner := look(part, name):
                         self._add(inner, name)
         self._is_in_row = False
+
+    def _note_reach(self, part: Any, place: str) -> None:
+        kind, reach = type(part), self.reach
+        if issubclass(kind, types.ModuleType):
+            modules = [_names_of(part).get("__name__")]
+        elif kind in (types.FunctionType, types.BuiltinFunctionType, _CACHED):
+            modules = [part.__module__ or "builtins"]
+            if kind is types.FunctionType and _has_own_code(part):
+                reach.leads_to(place, names_in(part.__code__))
+                modules += filter(None, imports_in(part.__code__))
+        else:
+            bases = (part if issubclass(kind, type) else kind).__mro__
+            modules = [getattr(it, "__module__", "") for it in bases]
+            reach.leads_to(
+                place,
+                [
+                    it.__name__
+                    for it in bases[:-1]
+                    if not is_stateless(getattr(it, "__module__", ""))
+                ],
+            )
+            if not self._is_in_row and self._looks.get(kind, True):
+                reach.leads_to(place, reach.names_of(self._places.setdefault(id(part), place)))
+        if not all(is_stateless(it) or _is_own_module(sys.modules.get(str(it))) for it in modules):
+            reach.add_unwatched(place)
 
     def _guard_iterator(self, part: Any, name: str, holder: Saved | None) -> None:
         """A stamp misses a generator's state, and a stand-in cannot be put everywhere."""
@@ -188,7 +226,8 @@ class Search:
         self._add([kind], kind.__qualname__)
         if all(map(_is_plain, kind.__mro__)):
             return self._look_at_instances(kind)
-        return self._look_at_mixed(kind) if _is_own(kind) and kind.__dictoffset__ else None
+        is_shared = _is_own(kind) or issubclass(kind, logging.Logger)
+        return self._look_at_mixed(kind) if kind.__dictoffset__ and is_shared else None
 
     def _look_at_mixed(self, kind: type) -> _Look:
         """An attribute is the application's if its code mentions it, and no library's base does."""
@@ -196,11 +235,11 @@ class Search:
         methods = (it.fget if type(it) is property else it for _, it in members)
         codes = (it.__code__ for it in methods if type(it) is types.FunctionType)
         theirs = {name for name, _ in members}.union(*map(names_in, codes))
-
-        def is_own(name: str) -> bool:
-            return name in self._mentioned and name not in theirs
-
+        is_own = functools.partial(self._is_own_attribute, theirs)
         return lambda it, name: self._mixed.append((SavedNames(it, name, is_own), self._is_in_row))
+
+    def _is_own_attribute(self, theirs: set[str], name: str) -> bool:
+        return name in self._mentioned and name not in theirs
 
     def _look_at_instances(self, kind: Any) -> _Look | None:
         container = next((it for base, it in _CONTAINERS.items() if issubclass(kind, base)), None)
@@ -236,6 +275,9 @@ class Search:
         if not isinstance(owner, type):
             if _is_own_module(owner):
                 self._save_names(SavedNames(owner, owner.__name__))
+            elif type(owner) is types.ModuleType and is_stateless(owner.__name__):
+                is_own = functools.partial(self._is_own_attribute, {*vars(owner)})
+                self._save_names(SavedNames(owner, owner.__name__, is_own))
         elif _is_own(owner):
             self._save_names(SavedClass(owner, owner.__qualname__))
             defaults = owner.__struct_defaults__ if issubclass(owner, msgspec.Struct) else ()
@@ -248,8 +290,7 @@ class Search:
 
     def _look_at_function(self, function: Any, name: str) -> Iterable[Any]:
         cells = getattr(function, "__closure__", None) or ()
-        scope = getattr(function, "__globals__", {})
-        is_own = _owners.is_own_module(scope.get("__name__"), scope.get("__file__"))
+        is_own = _has_own_code(function)
         # A library's decorator gives its wrapper the module of what it wraps.
         if is_own or _is_own(function):
             self._save_names(SavedNames(function, name))
@@ -282,6 +323,11 @@ def _names_of(module: object) -> dict[str, Any]:
 
 def _is_own_module(module: object) -> bool:
     return _owners.is_own_module(*map(_names_of(module).get, ("__name__", "__file__")))
+
+
+def _has_own_code(function: object) -> bool:
+    scope = getattr(function, "__globals__", {})
+    return _owners.is_own_module(scope.get("__name__"), scope.get("__file__"))
 
 
 def _is_own(defined: Any) -> bool:

@@ -278,7 +278,7 @@ impl epochwright_engine::Application for Functions {
     }
 
     fn check_action(&self, action: usize, arguments: &[u8]) -> Result<(), String> {
-        attach(|py| as_loaded(py, || self.actions[action].0.get().check(arguments)).0)
+        attach(|py| as_loaded(py, None, || self.actions[action].0.get().check(arguments)).0)
     }
 
     fn continuation_parameter(&self, id: FunctionId, given: Given) -> Result<Option<&str>, String> {
@@ -321,7 +321,7 @@ impl epochwright_engine::Application for Functions {
         let function = self.functions[index].get();
         let factor = scope.stack_factor();
         with_own_limit(factor, || {
-            run_function(|py| {
+            run_function(function, |py| {
                 let _interruptible = Interruptible::begin(py, true);
                 let mut frame = Frame {
                     py,
@@ -358,8 +358,11 @@ impl epochwright_engine::Application for Functions {
     }
 }
 
-fn run_function(run: impl FnOnce(Python<'_>) -> Result<Json, Stop>) -> Result<Json, Stop> {
-    match attach(|py| as_loaded(py, || run(py))) {
+fn run_function(
+    function: &Function,
+    run: impl FnOnce(Python<'_>) -> Result<Json, Stop>,
+) -> Result<Json, Stop> {
+    match attach(|py| as_loaded(py, Some(&function.name), || run(py))) {
         (Ok(_), Some(problem)) => Err(Stop::abort("not_deterministic", problem)),
         (returned, _) => returned,
     }
@@ -367,9 +370,9 @@ fn run_function(run: impl FnOnce(Python<'_>) -> Result<Json, Stop>) -> Result<Js
 
 /// Runs an export or the check of an upgrade. A function needs only one frame for each level of a value
 /// that it stores, and these need several, so their limit is a multiple of its own.
-fn read_stored<T>(read: impl FnOnce(Python<'_>) -> T) -> T {
+fn read_stored<T>(read: impl FnOnce(Python<'_>) -> Result<T, String>) -> Result<T, String> {
     let _own = OwnLimit::begin(READER_LIMIT_FACTOR);
-    attach(|py| as_loaded(py, || isolated(py, || read(py))).0)
+    attach(|py| as_loaded(py, None, || isolated(py, || read(py))).0)
 }
 
 pub(crate) fn is_stop(py: Python<'_>, error: &PyErr) -> bool {

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use epochwright_engine::{Invocation, Json, Stop};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use serde_json::value::RawValue;
 
 use crate::aborts::raise_caught_abort;
@@ -16,6 +16,7 @@ use crate::read_only;
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Function {
     pub(crate) identity: epochwright_engine::Function,
+    pub(crate) name: Py<PyString>,
     read_only: bool,
     /// What the method gets as `self`.
     pub(crate) instance: Py<PyAny>,
@@ -66,6 +67,7 @@ impl Function {
     ) -> Self {
         let identity = epochwright_engine::Function { entity, name, internal };
         Self {
+            name: Python::attach(|py| PyString::new(py, &identity.name).unbind()),
             identity,
             read_only,
             instance,
@@ -86,7 +88,9 @@ impl Function {
 
     /// What is wrong with these arguments, if anything.
     pub(crate) fn check(&self, py: Python<'_>, arguments: &[u8]) -> Option<String> {
-        as_loaded(py, || isolated(py, || self.parse(py, arguments).err())).0
+        as_loaded(py, Some(&self.name), || isolated(py, || self.parse(py, arguments).map(drop)))
+            .0
+            .err()
     }
 
     fn limit_check(&self, stand_in: Py<PyAny>) {

@@ -7,7 +7,7 @@
 //! time, and otherwise once before the worker sends anything. A change that is found so late may have
 //! been seen. The worker then restarts without sending, and compares everything each time from then on.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use pyo3::call::PyCallArgs;
 use pyo3::prelude::*;
 use pyo3::sync::MutexExt;
-use pyo3::types::{PyDict, PyTuple};
+use pyo3::types::{PyDict, PyString, PyTuple};
 
 use crate::frame::{apart, call_apart, is_running};
 use crate::interpreter::attach;
@@ -40,6 +40,8 @@ thread_local! {
     static HAS_TURN: Cell<bool> = const { Cell::new(false) };
     /// Its [`waits`] when its turn began, if the application has threads.
     static WAITS_BEFORE: Cell<Option<i64>> = const { Cell::new(None) };
+    /// The name of the entity's function that is running.
+    static FUNCTION: RefCell<Option<Py<PyString>>> = const { RefCell::new(None) };
     static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
 }
 
@@ -134,8 +136,8 @@ impl Keeper {
 
     /// Runs `run` without the changes that the running function has made so far.
     fn with_changes_aside<T>(&self, py: Python<'_>, all: bool, run: impl FnOnce() -> T) -> T {
-        let changed = self.changed(py, all);
-        let aside = (!changed.is_empty()).then(|| self.ask(py, "set_aside", (changed,)));
+        let changed = self.to_undo(py, all, true);
+        let aside = changed.map(|changed| self.ask(py, "set_aside", (changed,)));
         let returned = run();
         aside.map(|aside| self.ask(py, "bring_back", (aside,)));
         returned
@@ -144,25 +146,48 @@ impl Keeper {
     fn leave_to_threads(&self, py: Python<'_>, all: bool) {
         let changed = self.changed(py, all);
         if !changed.is_empty() {
-            self.ask(py, "leave_to_threads", (changed,));
+            self.ask(py, "leave", (changed,));
         }
     }
 
-    /// Returns why the function that has just ended must abort, if it must.
-    fn undo(&self, py: Python<'_>) -> Option<String> {
-        let mut problem = None;
-        // What is taken out of a table may have a finalizer, which may change more.
-        for changed in (0..8).map(|_| self.changed(py, false)).take_while(|it| !it.is_empty()) {
-            let was_alone = WAITS_BEFORE.get().is_none_or(|before| before == waits());
-            problem = problem.or(self.ask(py, "undo", (changed, was_alone)).extract().ok());
+    /// The running function's changes, unless they must stay. Beside a thread, a change may be the thread's.
+    /// No outcome may depend on that, so it is undone only if the function has failed and has never waited.
+    fn to_undo(&self, py: Python<'_>, all: bool, may_commit: bool) -> Option<Vec<usize>> {
+        let changed = Some(self.changed(py, all)).filter(|it| !it.is_empty())?;
+        let is_its_own = WAITS_BEFORE.get().is_none_or(|before| !may_commit && before == waits());
+        let function = FUNCTION.with_borrow(|it| it.as_ref().map(|name| name.clone_ref(py)));
+        if is_its_own && self.ask(py, "can_undo", (function,)).is_truthy().unwrap_or(false) {
+            return Some(changed);
         }
-        problem
+        self.ask(py, "leave", (changed,));
+        None
+    }
+
+    /// Also returns why the function must abort, if it must.
+    fn run_and_undo<T, E>(
+        &self,
+        py: Python<'_>,
+        function: Option<&Py<PyString>>,
+        run: impl FnOnce() -> Result<T, E>,
+    ) -> (Result<T, E>, Option<String>) {
+        let caller = FUNCTION.replace(function.map(|name| name.clone_ref(py)));
+        let (returned, mut problem) = (run(), None);
+        // What is taken out of a table may have a finalizer, which may change more.
+        for changed in (0..8).map_while(|_| self.to_undo(py, false, returned.is_ok())) {
+            problem = problem.or(self.ask(py, "undo", (changed,)).extract().ok());
+        }
+        FUNCTION.set(caller);
+        (returned, problem)
     }
 }
 
 /// Runs the application's code on its modules as they were loaded, and leaves them so. Also returns what
 /// is wrong with the changes that it made, if anything is.
-pub(crate) fn as_loaded<T>(py: Python<'_>, run: impl FnOnce() -> T) -> (T, Option<String>) {
+pub(crate) fn as_loaded<T, E>(
+    py: Python<'_>,
+    function: Option<&Py<PyString>>,
+    run: impl FnOnce() -> Result<T, E>,
+) -> (Result<T, E>, Option<String>) {
     struct HasTurn;
 
     impl Drop for HasTurn {
@@ -173,7 +198,7 @@ pub(crate) fn as_loaded<T>(py: Python<'_>, run: impl FnOnce() -> T) -> (T, Optio
 
     let Some(keeper) = KEEPER.get() else { return (run(), None) };
     if HAS_TURN.replace(true) {
-        return keeper.with_changes_aside(py, false, || (run(), keeper.undo(py)));
+        return keeper.with_changes_aside(py, false, || keeper.run_and_undo(py, function, run));
     }
     let _has_turn = HasTurn;
     let mut turn = TURN.lock_py_attached(py).unwrap_or_else(|it| it.into_inner());
@@ -187,7 +212,7 @@ pub(crate) fn as_loaded<T>(py: Python<'_>, run: impl FnOnce() -> T) -> (T, Optio
         keeper.ask(py, "watch_this_thread", ());
     }
     WAITS_BEFORE.set(waits_before);
-    (run(), keeper.undo(py))
+    keeper.run_and_undo(py, function, run)
 }
 
 /// How often this thread has waited, as it must whenever another takes the interpreter's lock from it.

@@ -191,19 +191,40 @@ threading.Thread(target=tick, daemon=True).start()
 """
 
 
-def test_a_threads_changes_abort_no_call_and_the_rest_is_still_undone(tmp_path: Path) -> None:
+def test_beside_a_thread_no_change_aborts_a_call(tmp_path: Path) -> None:
     with scripts(tmp_path, THREAD) as run:
-        for _ in range(10):
-            assert (
-                run("time.sleep(0.02); NESTED[0]['rows'].append(1)", "NESTED[0]['rows']") == "[1]"
-            )
+        for pause in [0, 0.02] * 5:
+            run(f"global COUNT; COUNT += 1; time.sleep({pause})")
 
-        # Each worker must first have seen the change while no other thread ran.
-        for _ in range(100):
-            with contextlib.suppress(Aborted):
-                run("global COUNT; COUNT += 1")
-        with pytest.raises(Aborted, match="not_deterministic"):
-            run("global COUNT; COUNT += 1; time.sleep(0.02)")
+
+HIDDEN_FLAG = """
+import queue
+from epochwright import Abort, Entity
+
+DONE, TAXES, SEEN = queue.SimpleQueue(), {}, {}
+
+def set_up():
+    if DONE.empty():
+        DONE.put(True)
+        TAXES["vat"] = 19
+
+class Till(Entity):
+    def gross(self) -> int:
+        set_up()
+        return 100 + TAXES.get("vat", 0)
+
+    def note(self) -> None:
+        SEEN[len(SEEN)] = 1
+        raise Abort(str(len(SEEN)))
+"""
+
+
+def test_a_function_that_reaches_unwatched_state_keeps_all_its_changes(tmp_path: Path) -> None:
+    (app := tmp_path / "app.py").write_text(HIDDEN_FLAG)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        for _ in range(5):
+            assert client.entity("till", "a").gross() == 119
+            assert pytest.raises(Aborted, client.entity("till", "a").note).value.code == "1"
 
 
 def test_a_large_tables_change_is_not_seen_if_there_was_no_time_to_look(tmp_path: Path) -> None:

@@ -1,0 +1,69 @@
+"""Tells which functions can reach state that is not watched.
+
+Undoing only the watched part of such a function's changes could leave a table empty while a flag
+elsewhere says that it is filled. This goes by names alone, so it errs towards saying that one can.
+"""
+
+import dis
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from types import CodeType
+
+#: These packages keep nothing that a function could set and a later one could ask for.
+STATELESS = frozenset(
+    """
+    __future__ abc annotated_types argparse array attr attrs babel base64 binascii bisect blake2
+    builtins cachetools calendar cmath collections configparser contextlib contextvars copy
+    dataclasses datetime dateutil decimal difflib enum epochwright fnmatch fractions functools
+    hashlib heapq hmac html importlib inspect ipaddress itertools json logging loguru math msgspec
+    numbers operator os pathlib pickle posix posixpath pprint pydantic pydantic_core
+    pydantic_settings pytz random re secrets statistics string struct structlog sys textwrap thread
+    threading time traceback types typing typing_extensions unicodedata urllib uuid warnings zlib
+    zoneinfo
+    """.split()
+)
+#: The exceptions among their members.
+_SETTERS = ("configure", "modules", "setLevel")
+
+
+def is_stateless(module: object) -> bool:
+    package = str(module).partition(".")[0]
+    return package in STATELESS or package.removeprefix("_") in STATELESS
+
+
+def imports_in(code: CodeType) -> Iterator[str]:
+    if dis.opmap["IMPORT_NAME"] in code.co_code[::2]:
+        yield from (it.argval for it in dis.get_instructions(code) if it.opname == "IMPORT_NAME")
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from imports_in(constant)
+
+
+class Reach:
+    """A *place* is a path such as `app.TABLE`. Code reaches it by mentioning a name in it."""
+
+    def __init__(self) -> None:
+        self._mentioned_by: defaultdict[str, set[str]] = defaultdict(set)
+        self._unwatched = {*_SETTERS}
+
+    def leads_to(self, place: str, names: Iterable[str]) -> None:
+        for name in names:
+            self._mentioned_by[name].update(self.names_of(place))
+            if name in self._unwatched:
+                self.add_unwatched(place)
+
+    def add_unwatched(self, place: str) -> None:
+        names = self.names_of(place)
+        for name in names:
+            if name not in self._unwatched:
+                self._unwatched.add(name)
+                names += self._mentioned_by[name]
+
+    def is_unwatched(self, name: str | None) -> bool:
+        return name in self._unwatched
+
+    @staticmethod
+    def names_of(place: str) -> list[str]:
+        """A class's own name stands only for its special methods."""
+        owner, *names = place.removesuffix("(...)").split(".")
+        return [it for it in names if not it.endswith("__")] or [owner]
