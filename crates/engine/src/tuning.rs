@@ -86,6 +86,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         per_entity: Duration::from_millis(6),
         per_function: Duration::from_millis(24),
         max_backlog: Duration::from_millis(250),
+        max_burst: Duration::from_secs(4),
+        burst_epochs: 4,
         max_bytes: crate::limits::TRANSACTION_BYTES,
         slow_time_used: 250,
         rest_epochs: 6,
@@ -342,6 +344,10 @@ pub(crate) struct Budget {
     pub(crate) per_function: Duration,
     /// Calls are shed once this much work waits for one account, which bounds their latency.
     pub(crate) max_backlog: Duration,
+    /// The same for a burst.
+    pub(crate) max_burst: Duration,
+    /// A burst comes within this many epochs. An overloaded function keeps none for as long.
+    pub(crate) burst_epochs: u32,
     /// Once a request has used this many thousandths of one run's limit, it is listed for operators, and
     /// the serial lane is not divided while it is there.
     pub(crate) slow_time_used: u16,

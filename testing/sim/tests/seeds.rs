@@ -50,20 +50,10 @@ fn applications_of_sorted_maps_keep_every_promise() {
     keep_the_added_promises(MAP_SEEDS + 24..MAP_SEEDS + 48);
 }
 
-/// A known issue: see `journal/bugs/B37.md`.
-const SLOW_BURST_SEED: u64 = 1610;
-
-#[test]
-#[should_panic(expected = "calls resumed too late")]
-fn a_burst_of_slow_calls_ends_in_time() {
-    keep_every_promise(SLOW_BURST_SEED..SLOW_BURST_SEED + 1);
-}
-
 #[test]
 #[ignore = "slow: two thousand clusters"]
 fn two_thousand_seeds_keep_every_promise() {
-    let mut all = survey(48..2048, 5);
-    all.failures.retain(|seed, why| *seed != SLOW_BURST_SEED || !why.contains("resumed too late"));
+    let all = survey(48..2048, 5);
     assert!(all.failures.is_empty(), "{:#?}", all.failures);
     let mut counts = all.counts;
     // Only about fifty of those seeds reach this case. No other count gains from the added runs.

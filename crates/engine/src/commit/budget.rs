@@ -6,6 +6,11 @@
 //! function, and a function's backlog does not even delay its own new calls. However many keys
 //! there are, the functions' budgets bound a step.
 //!
+//! A backlog is kept short, since later calls wait behind it. But a *burst*, which came within a few epochs,
+//! may keep a long one, or each time that its client sent it again would finish only a few more calls.
+//! Later calls then get the account afresh, once in a step. If they fill its backlog too, this is no burst
+//! but an overload, and all that is beyond the short backlog is shed.
+//!
 //! The oldest transaction always finds its accounts unused. If its own visits then exhaust one,
 //! waiting cannot help, so it moves to the serial lane, where it needs only one run.
 //!
@@ -19,7 +24,7 @@
 //! Runs that end in a wait are not counted, since the
 //! wait is not the call's fault, and has a limit of its own after which the call is only shed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::model::transaction::{Lane, Order, Transaction};
@@ -104,9 +109,80 @@ struct Account {
     charged: u32,
     free: u32,
     waiting: u32,
+    burst: Option<Burst>,
+}
+
+/// The calls that wait for one account beyond its usual backlog.
+#[derive(Default)]
+struct Burst {
+    /// That of the first.
+    age: u32,
+    functions: BTreeSet<FunctionId>,
+    /// Some of them have not been shed.
+    is_kept: bool,
+    /// The account now serves later calls.
+    is_overtaken: bool,
+}
+
+/// What the accounts have lately shown about long backlogs.
+#[derive(Default)]
+pub(crate) struct Backlogs {
+    /// Each function has the number of epochs until that is forgotten.
+    overloads: BTreeMap<FunctionId, u32>,
+    bursts: BTreeMap<FunctionId, u32>,
+}
+
+impl Backlogs {
+    pub(super) fn count_epoch(&mut self) {
+        for functions in [&mut self.overloads, &mut self.bursts] {
+            functions.values_mut().for_each(|left| *left -= 1);
+            functions.retain(|_, left| *left > 0);
+        }
+    }
+
+    pub(super) fn has_burst(&self, function: FunctionId) -> bool {
+        self.bursts.contains_key(&function)
+    }
 }
 
 impl Account {
+    /// Adds a call to the backlog. Returns false if it is to be shed instead.
+    fn queue(&mut self, call: BudgetKey, backlogs: Option<&mut Backlogs>) -> bool {
+        self.waiting += 1;
+        // The longest calls may have been preempted, and must not get all others shed.
+        let rest = self.spent - self.longest.iter().sum::<Duration>();
+        let backlog = rest / self.charged.saturating_sub(2).max(1) * self.waiting;
+        if !self.is_expensive() || backlog <= TUNING.budget.max_backlog {
+            return true;
+        }
+        let Some(Backlogs { overloads, bursts }) = backlogs else { return false };
+        let burst = self.burst.get_or_insert(Burst { age: call.order.age(), ..Burst::default() });
+        burst.functions.insert(call.function);
+        if burst.is_overtaken || overloads.contains_key(&call.function) {
+            overloads.extend(burst.functions.iter().map(|it| (*it, TUNING.budget.burst_epochs)));
+            return false;
+        }
+        if backlog > TUNING.budget.max_burst {
+            return false;
+        }
+        burst.is_kept = true;
+        bursts.insert(call.function, TUNING.budget.burst_epochs);
+        true
+    }
+
+    /// Starts afresh for the first call that is no part of a waiting burst.
+    fn let_overtake(&mut self, call: BudgetKey) {
+        let is_later = |it: &Burst| it.age.abs_diff(call.order.age()) >= TUNING.budget.burst_epochs;
+        if let Some(burst) = self.burst.take_if(|it| it.is_kept && !it.is_overtaken && is_later(it))
+        {
+            *self = Self {
+                burst: Some(Burst { is_overtaken: true, ..burst }),
+                bytes: self.bytes,
+                ..Self::default()
+            };
+        }
+    }
+
     /// Any one call may be slow because its thread was preempted.
     fn is_expensive(&self) -> bool {
         self.charged >= 3 && self.charged * 4 > self.free
@@ -203,8 +279,12 @@ impl Budget {
         self.accounts.is_empty() || !budget_key.accounts(self.limits).into_iter().any(is_spent)
     }
 
-    /// Refuses a transaction if one of its accounts is exhausted.
-    pub(crate) fn admit(&mut self, budget_key: BudgetKey) -> Result<(), Cause> {
+    /// Refuses a transaction if one of its accounts is exhausted. Without `backlogs`, no burst is kept.
+    pub(crate) fn admit(
+        &mut self,
+        budget_key: BudgetKey,
+        mut backlogs: Option<&mut Backlogs>,
+    ) -> Result<(), Cause> {
         if !self.is_enforced {
             return Ok(());
         }
@@ -215,23 +295,22 @@ impl Budget {
             _ if self.is_unspent(budget_key) => return Ok(()),
             _ => {}
         }
-        let mut cause = Cause::Busy;
+        let mut verdict = Ok(());
         for (name, budget) in budget_key.accounts(self.limits) {
-            if let Some(account) = self.accounts.get_mut(&name).filter(|it| it.is_spent(budget)) {
-                if account.first == Some(budget_key.order) {
-                    return Err(Cause::TooLong);
-                }
-                account.waiting += 1;
-                // The longest calls may have been preempted, and must not get all others shed.
-                let rest = account.spent - account.longest.iter().sum::<Duration>();
-                let usual = rest / account.charged.saturating_sub(2).max(1);
-                let backlog = usual * account.waiting;
-                if account.is_expensive() && backlog > TUNING.budget.max_backlog {
-                    cause = Cause::Overloaded;
-                }
+            let Some(account) = self.accounts.get_mut(&name) else { continue };
+            account.let_overtake(budget_key);
+            if !account.is_spent(budget) {
+                continue;
             }
+            if account.first == Some(budget_key.order) {
+                return Err(Cause::TooLong);
+            }
+            verdict = match account.queue(budget_key, backlogs.as_deref_mut()) {
+                true => verdict.and(Err(Cause::Busy)),
+                false => Err(Cause::Overloaded),
+            };
         }
-        Err(cause)
+        verdict
     }
 }
 
@@ -247,7 +326,7 @@ mod tests {
         for (n, millis) in (0..).zip(millis) {
             budget.charge(key(n), budget.since + Duration::from_millis(millis), 0);
         }
-        (3..60).filter(|n| budget.admit(key(*n)) == Err(Cause::Overloaded)).count()
+        (3..60).filter(|n| budget.admit(key(*n), None) == Err(Cause::Overloaded)).count()
     }
 
     #[test]

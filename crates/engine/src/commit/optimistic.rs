@@ -114,7 +114,7 @@ impl Optimistic {
             attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;
         }
-        let reason = match budget.admit(attempt.budget_key()) {
+        let reason = match budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)) {
             Err(cause) => DeferReason::Failed(cause),
             Ok(()) if may_be_repeat && !attempt.must_finish => DeferReason::Failed(Cause::Busy),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {

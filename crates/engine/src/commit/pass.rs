@@ -257,7 +257,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         if self.cx.directives.sheds_visit(header.request, visit.function) {
             return VisitResult::Fails(Cause::Overloaded);
         }
-        if let Err(cause) = self.budget.admit(budget_key) {
+        if let Err(cause) = self.budget.admit(budget_key, Some(&mut self.cx.policy.backlogs)) {
             return VisitResult::Fails(cause);
         }
         let Context { runner, state, diagnostics, stats, policy, .. } = &mut *self.cx;
@@ -308,7 +308,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         aborts_elsewhere: bool,
         arena: &mut Arena,
     ) -> Result<(), Cause> {
-        self.budget.admit(local.attempt.budget_key())?;
+        self.budget.admit(local.attempt.budget_key(), Some(&mut self.cx.policy.backlogs))?;
         let mut held = KeyMap::default();
         for sent in arena.sent(local) {
             sent.copy.into_iter().for_each(|copy| _ = held.push(sent.need.key.to_key(), copy));

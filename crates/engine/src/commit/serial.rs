@@ -193,7 +193,7 @@ impl Serial {
             attempt.dry_run_deferred(RunMode::Exact, view, scratch, budget, cx);
             return None;
         }
-        if let Err(cause) = budget.admit(attempt.budget_key()) {
+        if let Err(cause) = budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)) {
             attempt.defer_or_shed(DeferReason::Failed(cause), cx);
             return None;
         }

@@ -236,7 +236,7 @@ impl Reads {
         };
         let (entity, function) = (transaction.root.hash(), transaction.function);
         let budget_key = BudgetKey { entity, function, order: transaction.order };
-        match self.budget.admit(budget_key) {
+        match self.budget.admit(budget_key, None) {
             Ok(()) => read.queued_since = None,
             Err(cause) => {
                 // A longer queue would fill with reads that their gateways have given up.

@@ -1,0 +1,43 @@
+//! Many slow calls at once, and many for a long time.
+
+use std::time::Duration;
+
+use crate::cluster::Cluster;
+
+const SLOW: &str = r#"{"millis":2}"#;
+
+#[test]
+fn a_burst_of_slow_calls_finishes_without_being_sent_again() {
+    for keys in [1, 1000] {
+        let mut cluster = Cluster::of(2);
+        let burst = Vec::from_iter((0..1000).map(|n| cluster.send(n % keys, "work", SLOW)));
+        cluster.finish();
+        assert_eq!(burst.iter().filter(|call| cluster.replies[call].0.is_err()).count(), 0);
+    }
+}
+
+#[test]
+fn later_calls_do_not_wait_behind_a_burst() {
+    let mut cluster = Cluster::of(2);
+    (0..1000).for_each(|_| _ = cluster.send("hot", "work", SLOW));
+    (0..4).for_each(|_| _ = cluster.epoch());
+    for _ in 0..100 {
+        let later = cluster.send("hot", "work", SLOW);
+        cluster.epoch();
+        cluster.committed(later, "null", cluster.engines.epoch);
+        assert!(cluster.took < Duration::from_millis(20), "{:?}", cluster.took);
+    }
+    cluster.finish();
+    assert!(cluster.replies.values().all(|(outcome, _)| outcome.is_ok()));
+}
+
+#[test]
+fn a_lasting_overload_keeps_only_a_short_backlog() {
+    let mut cluster = Cluster::of(2);
+    for epoch in 0..200 {
+        (0..50).for_each(|_| _ = cluster.send("hot", "work", SLOW));
+        cluster.epoch();
+        assert!(epoch < 16 || cluster.deferred < 140, "{} wait in {epoch}", cluster.deferred);
+    }
+    cluster.finish();
+}
