@@ -53,11 +53,6 @@ impl Lockstep {
         Self { engines: engines.collect(), epoch: 0, sent_bytes: 0, before_step: || {} }
     }
 
-    /// Lets repeats run before their IDs are checked, as they do once later calls have taken their slots.
-    pub fn forget_calls(&mut self) {
-        self.engines.iter_mut().for_each(Engine::forget_calls);
-    }
-
     /// Runs the next epoch, and returns each worker's report.
     pub fn run(&mut self, input: &Input) -> Vec<EpochReport> {
         self.run_watched(input, |_, _| {})

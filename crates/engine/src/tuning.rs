@@ -63,11 +63,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_waiting_for_topics: 256,
         max_may_free: 4,
         max_deferred_bytes: 8 << 20,
-        max_slow_requests: 4096,
-        seen_requests: 1 << 22,
-        seen_epochs: 8,
-        checked_epochs: 10_000,
-        checked_epoch_micros: [2000, 250_000],
         reach_for_hints: 16,
         max_hint_bytes: 1 << 20,
         max_lent_bytes: 128 << 20,
@@ -285,19 +280,6 @@ pub(crate) struct Commit {
     /// A worker sheds what it would defer beyond this size, youngest first, since deferred calls
     /// are sent again in every epoch.
     pub(crate) max_deferred_bytes: usize,
-    /// How many requests a worker remembers as slow. It bounds the memory of that set.
-    pub(crate) max_slow_requests: usize,
-    /// About how many of its latest calls a worker knows again, at two bytes each. Half of them are
-    /// those of its standbys.
-    pub(crate) seen_requests: usize,
-    /// For how many epochs it can forget them again. Few epochs wait for their cuts at once.
-    pub(crate) seen_epochs: usize,
-    /// After a partition is loaded, this many epochs with new calls take a step more, to check their
-    /// IDs first. They last at least 20 s, and so cover the repeats that a failure causes.
-    pub(crate) checked_epochs: u64,
-    /// An epoch that follows the last within the second time counts as many times as the first fits in
-    /// that gap. So a busy cluster is through them after those 20 s.
-    pub(crate) checked_epoch_micros: [u64; 2],
     /// The plan lists the entities of a transaction that touches more than this many, since a
     /// replay would need many rounds to find them.
     pub(crate) reach_for_hints: u32,

@@ -45,8 +45,6 @@ struct History {
     fingerprint: u64,
     /// The visits that reached their entities only as a sum.
     summed: u64,
-    /// See [`both_ways`].
-    forgets: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -90,13 +88,6 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
     cluster
 }
 
-/// Each seed, and about half of them again with engines that forget their calls before each epoch.
-/// A repeat then runs before it is cancelled, as an old one does.
-fn both_ways(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, bool)> {
-    let all = seeds.flat_map(|seed| [(seed, false), (seed, true)]);
-    all.filter(|&(seed, forgets)| !forgets || seed % 11 < 6)
-}
-
 fn any_kind(seed: u64) -> RandomApplication {
     match seed % 7 {
         0 => RandomApplication::new(seed).emitting(seed).with_tiny_limit(seed),
@@ -108,7 +99,7 @@ fn any_kind(seed: u64) -> RandomApplication {
     }
 }
 
-fn record(seed: u64, workers: u16, forgets: bool) -> History {
+fn record(seed: u64, workers: u16) -> History {
     let (random, max_calls) = match seed {
         PLACED.. => (Arc::new(any_kind(seed).placed_by_prefix(seed)), 60),
         PURCHASES.. => {
@@ -141,14 +132,8 @@ fn record(seed: u64, workers: u16, forgets: bool) -> History {
     };
     let application: Arc<dyn Application> = random.clone();
     let (mut cluster, rng) = (cluster(&application, workers, seed), &mut SeededRng(seed));
-    let mut history = History {
-        application,
-        requests: vec![],
-        epochs: vec![],
-        fingerprint: 0,
-        summed: 0,
-        forgets,
-    };
+    let mut history =
+        History { application, requests: vec![], epochs: vec![], fingerprint: 0, summed: 0 };
     let (mut deferred, mut audited) = (0, false);
     while deferred > 0 || !audited {
         let first = history.requests.len();
@@ -188,9 +173,6 @@ fn record(seed: u64, workers: u16, forgets: bool) -> History {
             .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
             .collect();
         let mut input = Input { stamp, shards: batches.collect(), decisions, ..Input::default() };
-        if forgets {
-            cluster.forget_calls();
-        }
         let reports = cluster.run(&input);
         (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
         history.summed += reports.iter().map(|report| report.stats.summed).sum::<u64>();
@@ -206,10 +188,9 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
         [0..1000, CONTENDED..CONTENDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
     let seeds = seeds.into_iter().chain(std::iter::once(TINY..TINY + 1000));
-    for (seed, forgets) in both_ways(
-        seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600),
-    ) {
-        check_against_oracle(&record(seed, 1 + seed as u16 % 8, forgets), seed);
+    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600)
+    {
+        check_against_oracle(&record(seed, 1 + seed as u16 % 8), seed);
     }
 }
 
@@ -217,8 +198,8 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
 #[test]
 fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
     let mut summed = 0;
-    for (seed, forgets) in both_ways(ESCROW..ESCROW + 1000) {
-        let history = record(seed, 2 + seed as u16 % 4, forgets);
+    for seed in ESCROW..ESCROW + 1000 {
+        let history = record(seed, 2 + seed as u16 % 4);
         check_against_oracle(&history, seed);
         check_replay(&history, seed, 3);
         summed += history.summed;
@@ -229,7 +210,7 @@ fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
 #[test]
 fn entities_that_are_placed_by_prefix_give_the_serial_replies() {
     for seed in PLACED..PLACED + 300 {
-        let history = record(seed, 2 + seed as u16 % 4, seed % 11 < 3);
+        let history = record(seed, 2 + seed as u16 % 4);
         check_against_oracle(&history, seed);
         check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
     }
@@ -239,7 +220,7 @@ fn entities_that_are_placed_by_prefix_give_the_serial_replies() {
 #[test]
 fn calls_on_predicted_rows_give_the_serial_replies_and_the_usual_digest() {
     for seed in PURCHASES..PURCHASES + 400 {
-        let history = record(seed, 2 + seed as u16 % 4, seed % 11 < 3);
+        let history = record(seed, 2 + seed as u16 % 4);
         check_against_oracle(&history, seed);
         check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
     }
@@ -292,9 +273,6 @@ fn read_beside(history: &History, seed: u64, workers: u16) -> Vec<(OwnedCall, Ep
         let recorded = epochs.next();
         let idle = Input { stamp: Stamp { time: cluster.epoch, seed: 0 }, ..Input::default() };
         let input = recorded.map_or(idle, |(input, _)| Input { replay: None, ..input.clone() });
-        if history.forgets {
-            cluster.forget_calls();
-        }
         let mut reports = cluster.run(&input);
         for report in &mut reports {
             for (_, frame) in report.replies.extract_if(.., |(gateway, _)| *gateway == READER) {
@@ -335,10 +313,9 @@ fn reads_see_the_state_at_their_position_and_change_no_epoch() {
     let mut checked = 0;
     // An erratic clock would run the calls differently, since reads look at it too.
     let seeds = (0..400).chain(CONTENDED..CONTENDED + 50).chain(COUNTING..COUNTING + 100);
-    for (seed, forgets) in both_ways(seeds.chain(DELETING..DELETING + 100).chain(MAPS..MAPS + 150))
-    {
+    for seed in seeds.chain(DELETING..DELETING + 100).chain(MAPS..MAPS + 150) {
         let (seed, workers) = (seed / 5 * 5 + 2 + seed % 3, 1 + seed as u16 % 8);
-        let history = record(seed, workers, forgets);
+        let history = record(seed, workers);
         let reads = read_beside(&history, seed, workers);
         // A read comes after the call that has its position, and goes by its index.
         let mut serial = BTreeMap::new();
@@ -405,14 +382,13 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
     let with_hot_entities =
         (CONTENDED + 400..CONTENDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
-    for (seed, forgets) in both_ways(
-        (1000..1300)
-            .chain(with_hot_entities)
-            .chain(DELETING + 600..DELETING + 700)
-            .chain(MAPS + 600..MAPS + 750)
-            .chain(TINY + 1000..TINY + 1300),
-    ) {
-        let history = record(seed, [1, 3, 8][seed as usize % 3], forgets);
+    for seed in (1000..1300)
+        .chain(with_hot_entities)
+        .chain(DELETING + 600..DELETING + 700)
+        .chain(MAPS + 600..MAPS + 750)
+        .chain(TINY + 1000..TINY + 1300)
+    {
+        let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
             check_replay(&history, seed, workers);
         }
@@ -454,14 +430,13 @@ impl Store {
 
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
-    for (seed, forgets) in both_ways(
-        (2000..2100)
-            .chain(DELETING + 700..DELETING + 800)
-            .chain(MAPS + 800..MAPS + 900)
-            .chain(PURCHASES + 500..PURCHASES + 550)
-            .chain(PLACED + 300..PLACED + 350),
-    ) {
-        let history = record(seed, 3, forgets);
+    for seed in (2000..2100)
+        .chain(DELETING + 700..DELETING + 800)
+        .chain(MAPS + 800..MAPS + 900)
+        .chain(PURCHASES + 500..PURCHASES + 550)
+        .chain(PLACED + 300..PLACED + 350)
+    {
+        let history = record(seed, 3);
         let mut survivors = cluster(&history.application, 3, seed);
         let (mut announced, mut unannounced) = (Store::new(), Store::new());
         for (epoch, (input, _)) in (1..).zip(&history.epochs[..5]) {
@@ -491,10 +466,8 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
 fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     const BASE: Epoch = 2;
     let mut absent = 0;
-    for (seed, forgets) in
-        both_ways((3000..3200).chain(DELETING + 800..DELETING + 900).chain(MAPS + 900..MAPS + 1000))
-    {
-        let history = record(seed, 3, forgets);
+    for seed in (3000..3200).chain(DELETING + 800..DELETING + 900).chain(MAPS + 900..MAPS + 1000) {
+        let history = record(seed, 3);
         let (before, after) = history.epochs.split_at(BASE as usize);
         let (mut authors, mut base) = (cluster(&history.application, 3, seed), Store::new());
         before.iter().for_each(|(input, _)| _ = authors.run(input));
@@ -539,7 +512,7 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
 fn a_rewind_leaves_the_state_and_the_next_checkpoint_that_stopping_there_would() {
     const BASE: Epoch = 1;
     for seed in (3200..3260).chain(DELETING + 900..DELETING + 930).chain(MAPS + 1000..MAPS + 1030) {
-        let history = record(seed, 3, false);
+        let history = record(seed, 3);
         let accepted = BASE + seed % history.epochs.len() as Epoch;
         let [mut stopped, mut rewound] = [(); 2].map(|()| cluster(&history.application, 3, seed));
         let [mut expected, mut stored] = [Store::new(), Store::new()];

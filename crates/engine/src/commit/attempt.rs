@@ -249,7 +249,6 @@ impl Attempt {
             );
         }
         if budget.charge(self.budget_key(), now, run.output) {
-            policy.note_slow(self.transaction.request);
             self.transaction.use_time(took, &*runner.monitor);
             self.is_slow |= policy.note_time(self.budget_key(), took);
             if self.is_slow_itself() {

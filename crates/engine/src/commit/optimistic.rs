@@ -56,22 +56,13 @@ impl Optimistic {
     ) {
         let mut all = Vec::with_capacity(transactions.len());
         self.arena.reserve(transactions.len());
-        let deferred = transactions.iter().take_while(|it| it.order.lane() != Lane::New);
-        let mut waiting =
-            Vec::from_iter(deferred.filter(|it| it.history.waits > 0).map(|it| it.request));
-        waiting.sort_unstable();
         for some in transactions.chunks(TUNING.state.prefetch_batch) {
-            some.iter().for_each(|packed| cx.policy.seen.prefetch(packed.request));
             cx.state.warm(some.iter().map(|packed| packed.root.hash()));
             some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
         }
         let budget = &mut cx.new_budget();
         let scratch = &mut Scratch::default();
         for packed in transactions {
-            // Its ID's owner is about to cancel this repeat, which would use up the new calls' time.
-            if packed.order.lane() == Lane::New && waiting.binary_search(&packed.request).is_ok() {
-                continue;
-            }
             let PackedTransaction {
                 order,
                 request,
@@ -107,16 +98,12 @@ impl Optimistic {
         cx: &mut Context,
     ) -> Option<Run> {
         let view = &mut view(entities, &self.copies);
-        // A replay also gets the calls that the first run refused.
-        let may_be_repeat =
-            attempt.status != Status::Elsewhere && cx.policy.may_be_repeat(&attempt.transaction);
         if attempt.status != Status::Ready || attempt.is_suspect {
             attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;
         }
         let reason = match budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)) {
             Err(cause) => DeferReason::Failed(cause),
-            Ok(()) if may_be_repeat && !attempt.must_finish => DeferReason::Failed(Cause::Busy),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
                 Ok(run) if cx.policy.holds_back(run.removed_bytes(), run.output) => {
                     attempt.learn(run, None, &mut MissingInput::default(), cx);
@@ -249,12 +236,6 @@ impl Optimistic {
 
     /// Takes in what all workers announced in the last step.
     pub(super) fn hear(&mut self, summary: &StepSummary) {
-        for &order in &summary.cancelled {
-            self.failures.note_alone(order, Cause::Conflict);
-            if let Some(local) = self.find(order) {
-                local.attempt.status = Status::Elsewhere;
-            }
-        }
         self.failures.note_all(&summary.failures);
         summary.end.into_iter().for_each(|order| self.end_at(order));
     }

@@ -91,9 +91,6 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         {
             attempt.refuse(Answer::OtherVersion);
         }
-        if attempt.status == Status::Shed {
-            cx.policy.seen.remove(request);
-        }
         let disposition = match (answer(epoch, attempt, cx), &attempt.status) {
             (Some(answer), _) => {
                 encoded.clear();

@@ -2,7 +2,8 @@
 //! once.
 //!
 //! Every request goes to the owner of its ID. The first call with an ID is admitted. Every other is
-//! *cancelled*: it may be running at its root, so all workers are told to leave it out. These
+//! *cancelled*: all workers are told, and its root drops it before anything runs. On the state that it has
+//! left, its function might never end. These
 //! later attempts, and lookups, wait for the epoch to close, and are answered from the reply that
 //! was recorded for the ID. If that reply may have been evicted, they wait for the store instead:
 //! see [`reply_lookup`](crate::epoch::reply_lookup). A request whose ID has

@@ -1,7 +1,7 @@
 //! An epoch's first step.
 //!
-//! A shard's reader sends each call to the owner of its ID and to the owner of its root at once. So
-//! a call usually runs before it is known to be new, and is cancelled if it was not: see
+//! A shard's reader sends each call to the owner of its ID and to the owner of its root at once.
+//! It waits there for a step, and runs only if it is new: see
 //! [`dedup`](crate::epoch::dedup). Deferred calls come from the owners of their IDs, and the copies
 //! that they need from the owners of those entities.
 

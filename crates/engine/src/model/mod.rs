@@ -11,7 +11,6 @@ pub(crate) mod extent;
 pub(crate) mod field;
 pub(crate) mod fingerprint;
 pub(crate) mod function_stats;
-pub(crate) mod id_checks;
 pub(crate) mod index;
 pub(crate) mod integer;
 pub(crate) mod job;

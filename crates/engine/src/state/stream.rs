@@ -36,8 +36,7 @@ pub(super) enum Record<'a> {
     Events(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
     /// All the calls that are deferred now.
     Deferred(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// Five bytes of the hash of each new call that began at one of the partition's entities. They are no
-    /// state. They tell a later owner which calls are repeats, before it runs them.
+    /// Hashes of requests, which only the outputs of earlier releases have. They are no state.
     Seen(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
@@ -99,7 +98,7 @@ pub(super) struct Part<'a, R> {
 
 impl Part<'_, ()> {
     /// More than the numbers before a part's replies, or before a record's bytes, usually take.
-    pub(super) const HEADER_BYTES: usize = 16;
+    const HEADER_BYTES: usize = 16;
 }
 
 impl<R> Part<'_, R> {

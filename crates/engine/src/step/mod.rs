@@ -65,10 +65,8 @@ pub struct StepSummary {
     /// Each worker sets this in the merged summary.
     #[serde(skip)]
     pub(crate) time_stands_still: bool,
-    /// New calls were sent to their roots.
+    /// New calls were sent to their roots, and must wait a step for the check of their IDs.
     pub(crate) has_new_calls: bool,
-    /// Some worker would not know a repeat, so new calls must wait a step for the check of their IDs.
-    pub(crate) wants_id_check: bool,
     /// The entities that this epoch has in escrow.
     pub(crate) grants: Vec<Grant>,
     /// The calls that were not admitted.
@@ -116,7 +114,6 @@ impl StepSummary {
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
         self.has_new_calls |= other.has_new_calls;
-        self.wants_id_check |= other.wants_id_check;
         self.grants.extend_from_slice(&other.grants);
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);

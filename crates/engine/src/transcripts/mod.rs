@@ -234,10 +234,6 @@ impl goldenscript::Runner for Runner {
                 script.cluster.engines.iter_mut().for_each(|engine| engine.retain(retention));
                 String::new()
             }
-            ("forget", []) => {
-                script.cluster.forget_calls();
-                String::new()
-            }
             ("replay", []) => {
                 let mut others = cluster(text, |name| name[0] % 3);
                 let steps = script.log.iter().map(|(input, digest)| {
@@ -269,7 +265,6 @@ transcripts! {
     sale
     repair
     repeat
-    forgotten_repeat
     chain
     conflict
     sublanes

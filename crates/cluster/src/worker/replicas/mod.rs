@@ -186,7 +186,7 @@ impl Replicas {
         let (mut room, mut has_applied) = (URGENT_SLICE_BYTES, false);
         for replica in self.all.values_mut().filter(|replica| replica.role == Role::Owner) {
             while room > 0 && replica.can_apply() {
-                self.checks.add(replica.apply(&cx.history, &mut cx.engine, &mut room));
+                self.checks.add(replica.apply(&cx.history, &mut room));
                 has_applied = true;
             }
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Changes, Engine, Epoch, PartitionId, Standby};
+use epochwright_engine::{Changes, Epoch, PartitionId, Standby};
 
 use crate::ViewNumber;
 use crate::worker::Context;
@@ -170,12 +170,7 @@ impl Replica {
 
     /// Applies at least one epoch, and stops at a checkpoint or when `room` is used up. Returns the
     /// changes of that checkpoint.
-    pub(super) fn apply(
-        &mut self,
-        history: &History,
-        engine: &mut Engine,
-        room: &mut usize,
-    ) -> Option<Changes> {
+    pub(super) fn apply(&mut self, history: &History, room: &mut usize) -> Option<Changes> {
         let Contents::Held(standby) = &mut self.contents else { panic!("it has no contents") };
         assert!(self.at < self.reach, "a replica goes beyond its writes");
         let (first, mut parts) = (self.at + 1, Vec::new());
@@ -194,11 +189,10 @@ impl Replica {
             }
         };
         if !parts.is_empty() {
-            engine.redo_standby(standby, &Vec::from_iter(parts.iter().map(|part| &part[..])));
+            standby.redo(&Vec::from_iter(parts.iter().map(|part| &part[..])));
         }
         for cut in history.cuts(first..=last.epoch) {
-            let input_at = (!cut.inputs.is_empty()).then_some(cut.stamp.time);
-            standby.close_epoch(cut.epoch, &cut.events.unpublished, input_at);
+            standby.close_epoch(cut.epoch, &cut.events.unpublished);
             if let Some(announced) = &cut.checkpoint {
                 standby.release(announced.epoch);
             }

@@ -25,11 +25,6 @@ impl Partition {
         if std::mem::take(&mut self.has_resumed) || !self.deferred.is_empty() {
             append(&mut passing, &Record::Deferred(&self.encode_deferred()));
         }
-        if !self.seen.is_empty() {
-            passing.reserve(Part::HEADER_BYTES + self.seen.len());
-            append(&mut passing, &Record::Seen(&self.seen));
-            self.seen.clear();
-        }
         let (kept, (reply_bytes, replies)) =
             (self.stretch.take_recent(), self.replies.take_recent());
         let has_any = reply_bytes + kept.len() + passing.len() > 0;
@@ -53,8 +48,7 @@ impl Partition {
     }
 
     /// Applies the parts of consecutive epochs. The partition must be as it was before the first.
-    /// `seen` is given each [`Record::Seen`].
-    pub(crate) fn redo(&mut self, parts: &[&[u8]], mut seen: impl FnMut(&[u8])) {
+    pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
         let (mut rows, mut entries, mut replies) = (Vec::new(), Vec::new(), Vec::new());
         let (mut map, mut deferred) = (&[][..], None);
         for (answered, records) in parts.iter().map(|part| read_part(part)) {
@@ -69,7 +63,7 @@ impl Partition {
                         self.event_outbox.restore(&key[1..], Some(chunk)).expect("an engine's key");
                     }
                     Record::Deferred(calls) => deferred = Some(calls),
-                    Record::Seen(requests) => seen(requests),
+                    Record::Seen(_) => {}
                 }
             }
         }

@@ -1,7 +1,6 @@
 //! A partition outside any engine, which follows the epochs that its owner runs.
 
 use super::Partition;
-use crate::model::id_checks::IdChecks;
 use crate::model::large::ValueCache;
 use crate::{Changes, Epoch, PartitionId, Unpublished};
 
@@ -12,8 +11,6 @@ use crate::{Changes, Epoch, PartitionId, Unpublished};
 /// that the store has.
 pub struct Standby {
     partition: Partition,
-    /// For how many more epochs with new calls it may not know a repeat when it sees one.
-    pub(crate) id_checks: IdChecks,
 }
 
 impl Standby {
@@ -21,16 +18,13 @@ impl Standby {
     /// number of them.
     pub fn new(mut partition: Partition, checkpoint: Epoch, partitions: usize) -> Self {
         partition.begin(partitions, checkpoint);
-        Self {
-            partition,
-            id_checks: if checkpoint > 0 { IdChecks::AFTER_LOAD } else { IdChecks::default() },
-        }
+        Self { partition }
     }
 
     /// Takes an owner's partition back to `epoch`.
     pub(crate) fn from_owned(mut partition: Partition, epoch: Epoch) -> Self {
         partition.rewind(epoch);
-        Self { partition, id_checks: IdChecks::default() }
+        Self { partition }
     }
 
     pub(crate) fn into_owned(mut self, checkpoint: Epoch, epoch: Epoch) -> Partition {
@@ -54,15 +48,15 @@ impl Standby {
         &self.partition
     }
 
-    pub(crate) fn redo(&mut self, parts: &[&[u8]], seen: impl FnMut(&[u8])) {
-        self.partition.redo(parts, seen);
+    /// Takes it through the epochs that wrote `parts` of their [`Writes`](crate::Writes), in order.
+    pub fn redo(&mut self, parts: &[&[u8]]) {
+        self.partition.redo(parts);
     }
 
     /// Does what the cut of `epoch` says. Call it after the writes of that epoch, and before any
-    /// checkpoint that follows them. `input_at` is its time, if it had new calls.
-    pub fn close_epoch(&mut self, epoch: Epoch, unpublished: &Unpublished, input_at: Option<u64>) {
+    /// checkpoint that follows them.
+    pub fn close_epoch(&mut self, epoch: Epoch, unpublished: &Unpublished) {
         self.partition.remove_published(epoch, unpublished);
-        input_at.into_iter().for_each(|time| self.id_checks.count(time));
     }
 
     /// As [`Engine::checkpoint`](crate::Engine::checkpoint). `time` is that of the epoch.
