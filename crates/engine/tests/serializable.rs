@@ -198,7 +198,7 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
 #[test]
 fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
     let mut summed = 0;
-    for seed in ESCROW..ESCROW + 1000 {
+    for seed in ESCROW..ESCROW + 1550 {
         let history = record(seed, 2 + seed as u16 % 4);
         check_against_oracle(&history, seed);
         check_replay(&history, seed, 3);

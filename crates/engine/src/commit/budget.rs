@@ -8,8 +8,8 @@
 //!
 //! A backlog is kept short, since later calls wait behind it. But a *burst*, which came within a few epochs,
 //! may keep a long one, or each time that its client sent it again would finish only a few more calls.
-//! Later calls then get the account afresh, once in a step. If they fill its backlog too, this is no burst
-//! but an overload, and all that is beyond the short backlog is shed.
+//! Later calls then have a backlog of their own, and half of the budget. If they fill that backlog too, this
+//! is no burst but an overload, and all that is beyond the short backlog is shed.
 //!
 //! The oldest transaction always finds its accounts unused. If its own visits then exhaust one,
 //! waiting cannot help, so it moves to the serial lane, where it needs only one run.
@@ -87,6 +87,10 @@ struct Limits {
 }
 
 impl BudgetKey {
+    fn came_with(self, age: u32) -> bool {
+        self.order.age().abs_diff(age) < TUNING.budget.burst_epochs
+    }
+
     fn accounts(self, limits: Limits) -> [(Name, Duration); 2] {
         let function = Name::Function(self.function, self.order.lane());
         let least = if self.order.is_timer() { limits.for_timers } else { Duration::ZERO };
@@ -109,6 +113,8 @@ struct Account {
     charged: u32,
     free: u32,
     waiting: u32,
+    /// The last of those that came within a few epochs: the age of the first, and their number.
+    together: Option<(u32, u32)>,
     burst: Option<Burst>,
 }
 
@@ -127,17 +133,19 @@ struct Burst {
 /// What the accounts have lately shown about long backlogs.
 #[derive(Default)]
 pub(crate) struct Backlogs {
-    /// Each function has the number of epochs until that is forgotten.
+    /// Each entry of these three has the number of epochs until it is forgotten.
     overloads: BTreeMap<FunctionId, u32>,
     bursts: BTreeMap<FunctionId, u32>,
+    /// The accounts that a burst shares with later calls.
+    shared: BTreeMap<Name, u32>,
 }
 
 impl Backlogs {
     pub(super) fn count_epoch(&mut self) {
-        for functions in [&mut self.overloads, &mut self.bursts] {
-            functions.values_mut().for_each(|left| *left -= 1);
-            functions.retain(|_, left| *left > 0);
-        }
+        let lasts = |left: &mut u32| std::mem::replace(left, *left - 1) > 1;
+        self.overloads.retain(|_, left| lasts(left));
+        self.bursts.retain(|_, left| lasts(left));
+        self.shared.retain(|_, left| lasts(left));
     }
 
     pub(super) fn has_burst(&self, function: FunctionId) -> bool {
@@ -148,17 +156,20 @@ impl Backlogs {
 impl Account {
     /// Adds a call to the backlog. Returns false if it is to be shed instead.
     fn queue(&mut self, call: BudgetKey, backlogs: Option<&mut Backlogs>) -> bool {
-        self.waiting += 1;
+        let together = self.together.filter(|(age, _)| call.came_with(*age));
+        let (age, others) = together.unwrap_or((call.order.age(), 0));
+        (self.waiting, self.together) = (self.waiting + 1, Some((age, others + 1)));
         // The longest calls may have been preempted, and must not get all others shed.
         let rest = self.spent - self.longest.iter().sum::<Duration>();
         let backlog = rest / self.charged.saturating_sub(2).max(1) * self.waiting;
         if !self.is_expensive() || backlog <= TUNING.budget.max_backlog {
             return true;
         }
-        let Some(Backlogs { overloads, bursts }) = backlogs else { return false };
+        let Some(Backlogs { overloads, bursts, .. }) = backlogs else { return false };
         let burst = self.burst.get_or_insert(Burst { age: call.order.age(), ..Burst::default() });
         burst.functions.insert(call.function);
-        if burst.is_overtaken || overloads.contains_key(&call.function) {
+        let has_piled_up = !burst.is_kept && 2 * (others + 1) < self.waiting;
+        if has_piled_up || burst.is_overtaken || overloads.contains_key(&call.function) {
             overloads.extend(burst.functions.iter().map(|it| (*it, TUNING.budget.burst_epochs)));
             return false;
         }
@@ -170,17 +181,13 @@ impl Account {
         true
     }
 
-    /// Starts afresh for the first call that is no part of a waiting burst.
-    fn let_overtake(&mut self, call: BudgetKey) {
-        let is_later = |it: &Burst| it.age.abs_diff(call.order.age()) >= TUNING.budget.burst_epochs;
-        if let Some(burst) = self.burst.take_if(|it| it.is_kept && !it.is_overtaken && is_later(it))
-        {
-            *self = Self {
-                burst: Some(Burst { is_overtaken: true, ..burst }),
-                bytes: self.bytes,
-                ..Self::default()
-            };
-        }
+    /// Starts another backlog, if this is the first call that is no part of a waiting burst.
+    fn lets_overtake(&mut self, call: BudgetKey) -> bool {
+        let burst = self
+            .burst
+            .as_mut()
+            .filter(|it| it.is_kept && !it.is_overtaken && !call.came_with(it.age));
+        burst.map(|it| (it.is_overtaken, self.waiting) = (true, 0)).is_some()
     }
 
     /// Any one call may be slow because its thread was preempted.
@@ -200,6 +207,8 @@ pub(crate) struct Budget {
     accounts: BTreeMap<Name, Account>,
     /// Those of the epoch's earlier steps.
     overdrafts: Vec<BudgetKey>,
+    /// These have half of their budget for a burst, and half for later calls.
+    shared: Vec<Name>,
     /// When the last run or check ended. Timing from there halves the reads of the clock.
     pub(crate) since: Duration,
     /// False in a replay, which has no choice of what to run.
@@ -214,12 +223,22 @@ impl Budget {
         let per_entity =
             (epoch_wait / 2).clamp(TUNING.budget.per_entity, TUNING.budget.per_function);
         let limits = Limits { per_entity, for_timers: Duration::ZERO };
-        Self { accounts: BTreeMap::new(), overdrafts: Vec::new(), since: now, is_enforced, limits }
+        let (accounts, overdrafts, shared) = Default::default();
+        Self { accounts, overdrafts, shared, since: now, is_enforced, limits }
     }
 
     /// Carries over the overdrafts of the epoch's earlier steps.
     pub(crate) fn after(self, overdrafts: &[BudgetKey]) -> Self {
         Self { overdrafts: overdrafts.to_vec(), ..self }
+    }
+
+    pub(super) fn beside(self, backlogs: &Backlogs) -> Self {
+        Self { shared: backlogs.shared.keys().copied().collect(), ..self }
+    }
+
+    fn shares(&self, budget_key: BudgetKey) -> [(Name, Duration); 2] {
+        let share = |(name, all)| (name, if self.shared.contains(&name) { all / 2 } else { all });
+        budget_key.accounts(self.limits).map(share)
     }
 
     /// The oldest transaction whose overdraft holds this one up, which may be itself.
@@ -276,7 +295,7 @@ impl Budget {
     fn is_unspent(&self, budget_key: BudgetKey) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
-        self.accounts.is_empty() || !budget_key.accounts(self.limits).into_iter().any(is_spent)
+        self.accounts.is_empty() || !self.shares(budget_key).into_iter().any(is_spent)
     }
 
     /// Refuses a transaction if one of its accounts is exhausted. Without `backlogs`, no burst is kept.
@@ -296,9 +315,17 @@ impl Budget {
             _ => {}
         }
         let mut verdict = Ok(());
-        for (name, budget) in budget_key.accounts(self.limits) {
+        for (name, budget) in self.shares(budget_key) {
             let Some(account) = self.accounts.get_mut(&name) else { continue };
-            account.let_overtake(budget_key);
+            if let Some(backlogs) = backlogs.as_deref_mut()
+                && account.lets_overtake(budget_key)
+            {
+                backlogs.shared.insert(name, TUNING.budget.burst_epochs);
+                if self.shared.contains(&name) {
+                    let (burst, bytes) = (account.burst.take(), account.bytes);
+                    *account = Account { burst, bytes, ..Account::default() };
+                }
+            }
             if !account.is_spent(budget) {
                 continue;
             }

@@ -27,6 +27,7 @@ impl Context<'_> {
     pub(super) fn new_budget(&self) -> Budget {
         let is_enforced = !self.directives.is_replay();
         Budget::new(self.runner.monitor.elapsed(), is_enforced, self.policy.epoch_wait)
+            .beside(&self.policy.backlogs)
             .with_time_for_timers(self.policy.late_timer_budget)
             .after(&self.policy.overdrafts)
     }

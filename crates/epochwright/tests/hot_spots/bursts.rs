@@ -21,13 +21,14 @@ fn later_calls_do_not_wait_behind_a_burst() {
     let mut cluster = Cluster::of(2);
     (0..1000).for_each(|_| _ = cluster.send("hot", "work", SLOW));
     (0..4).for_each(|_| _ = cluster.epoch());
-    for _ in 0..100 {
-        let later = cluster.send("hot", "work", SLOW);
+    let later = Vec::from_iter((0..100).map(|_| {
+        let call = cluster.send("hot", "work", SLOW);
         cluster.epoch();
-        cluster.committed(later, "null", cluster.engines.epoch);
-        assert!(cluster.took < Duration::from_millis(20), "{:?}", cluster.took);
-    }
+        assert!(cluster.took <= Duration::from_millis(12), "{:?}", cluster.took);
+        (call, cluster.engines.epoch)
+    }));
     cluster.finish();
+    assert!(later.iter().all(|(call, first_epoch)| cluster.replies[call].1 <= first_epoch + 1));
     assert!(cluster.replies.values().all(|(outcome, _)| outcome.is_ok()));
 }
 
