@@ -246,6 +246,10 @@ impl ControlLog {
         }
         // A cut of the earlier format has no such record, and only its checkpoint counts the machines.
         if !cut.is_legacy {
+            // The time now moves without it, so it must not vouch for the clocks of a later standstill.
+            if self.time.standstill.or(cut.time.standstill).is_none() {
+                self.time_confirmation = None;
+            }
             self.time = cut.time;
         } else if let Some(checkpoint) = &cut.checkpoint {
             self.time.machines = cut.metadata.time.machines.max(checkpoint.view.machines());

@@ -244,3 +244,24 @@ fn a_new_worker_keeps_the_time_that_a_coordinator_has_since_lost() {
     let now = cluster.now(0);
     assert_eq!(CarriedTime::default().with(&[heard], now), Some(now.unix_micros));
 }
+
+#[test]
+fn a_confirmation_ends_with_its_standstill() {
+    use crate::{ControlLog, ControlRecord, Cut, next_view};
+    let mut log = ControlLog::default();
+    let view = next_view(None, vec![Member::default()], 4, epochwright_engine::Secret::PUBLIC);
+    let confirmation = TimeConfirmation { clocks: 1, may_run_ahead: false };
+    assert!(log.accept(0, &ControlRecord::View(view)));
+    assert!(log.accept(1, &ControlRecord::TimeConfirmation(confirmation)));
+    let mut previous = 0;
+    // The first epoch that it moves may be too slow for workers to carry its time on.
+    for (epoch, stands_still) in (1..).zip([true, false, true, false, false]) {
+        assert_eq!(log.time_confirmation(), Some(confirmation));
+        let standstill = stands_still.then_some(Standstill::ClocksDisagree);
+        let time = TimeRecord { standstill, ..TimeRecord::default() };
+        let cut = Cut { view: 1, epoch, previous, time, ..Cut::default() };
+        previous = cut.hash();
+        assert!(log.accept(epoch + 1, &ControlRecord::Cut(cut)));
+    }
+    assert_eq!(log.time_confirmation(), None);
+}
