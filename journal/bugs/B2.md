@@ -20,7 +20,7 @@ makes an epoch as long as the chain, and every other call waits for that. The ca
 It now starts again by fetching at once all the entities that it had come to, so each attempt gets further, and the last needs its state only while those copies are sent.
 The test is `a_long_read_finishes_while_more_is_overwritten_than_owners_can_keep` in `crates/engine/tests/limits.rs`.
 
-A read can still get `retry` if its keys keep changing as well, or if 64 MiB are overwritten on one worker while its copies are sent. `a_read_whose_keys_keep_changing_finishes_too` is expected to fail.
+A read could still get `retry` if its keys kept changing as well. That is [K53](K53.md).
 A read of one state that takes any time needs either all that is overwritten in that time, or no writes. So with bounded memory, either it or the calls must give way. Sent as a call, it finishes.
 
 One attempt let the calls give way, and was undone. A read that had started again held up the next epoch for up to a second, outside its time budget. That finished a quick read whose keys keep changing, but not a slow one.

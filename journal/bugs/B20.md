@@ -10,5 +10,12 @@ have no client, although the outboxes were nearly empty.
 
 But it brought back [B6](B6.md). In that bug's script, 60,000 timers of 1 ms emit to a refused topic. They now all ran, and a healthy timer behind them had not run after 100 s on a busy machine. A timer that does not use the topic should not pay for it, so the fix was undone.
 
-**Still open.** A timer waits while its topic is blocked. A fix would let such timers run only after all others, and up to a bound. Every system has one: a timer that runs must keep its event, the log may refuse
-it for any length of time, and memory and the store are finite. `testing/known-bugs/timers-wait-for-a-refused-topic.py` shows it.
+**Fix.** Each worker has a reserve of 16 MiB for the events that timers emit to blocked topics. Using it begins a sweep, as shedding a timer does. The first attempt had lacked that: with no timer shed,
+nothing gave the timers that had just fallen due their half of the quota.
+
+**Test.** `timers_emit_to_a_blocked_topic_until_their_reserve_is_used_up`. B6's test runs both with the reserve and without it.
+
+**Cost.** Up to 16 MiB more on each worker, and as much again after each of its restarts while the topic stays blocked.
+
+**Still open.** Timers wait once the reserve is used up, which takes about 100,000 small events on one worker. Every system has such a bound: a timer that runs must keep its event, the log may refuse
+it for any length of time, and memory and the store are finite. `a_timer_runs_without_a_reserve_too` is expected to fail.

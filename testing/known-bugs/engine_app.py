@@ -11,10 +11,6 @@ class Clock(Entity):
         for topic in topics:
             self.after(timedelta(0)).tick(topic)
 
-    def flood(self, topic: str, events: int) -> None:
-        for _ in range(events):
-            self.emit(topic, "x" * 500_000)
-
     @internal
     def tick(self, topic: str) -> None:
         self.emit(topic, 1)

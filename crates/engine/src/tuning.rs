@@ -95,6 +95,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_score: 32,
         miss_score: 3,
         long_reach: 256,
+        max_interrupted: 1024,
         max_blind_backoff: 4096,
         guesses_per_call: 7,
         cheap_result_bytes: 1 << 10,
@@ -150,7 +151,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         read_ahead_factor: 7,
         max_expected_spans: 32,
     },
-    events: Events { chunk_bytes: 256 << 10, idle_topic_micros: 3_600_000_000 },
+    events: Events { chunk_bytes: 256 << 10, envelope_bytes: 96, idle_topic_micros: 3_600_000_000 },
     diagnostics: Diagnostics {
         epoch_bytes: 2 << 20,
         key_bytes: 128,
@@ -160,7 +161,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     max_store_waits: 512,
 };
 
-/// The memory budgets for replies and decoded values.
+/// The memory budgets for replies, decoded values and events.
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     /// The budget for recent replies. Those that are in no announced checkpoint stay regardless.
@@ -170,6 +171,8 @@ pub struct Retention {
     pub repeat_bytes: usize,
     /// The budget for decoded large values, and for the values that they keep in memory.
     pub decoded_bytes: usize,
+    /// The budget for events that timers emit to topics which the log does not take now.
+    pub blocked_event_bytes: usize,
     /// One ID in this many is treated as possibly old without cause, so that a small simulation
     /// exercises what takes a real cluster millions of calls. Zero for none.
     pub mistake_one_in: u64,
@@ -184,6 +187,7 @@ impl Default for Retention {
             reply_bytes: 128 << 20,
             repeat_bytes: 32 << 20,
             decoded_bytes: 128 << 20,
+            blocked_event_bytes: 16 << 20,
             mistake_one_in: 0,
             is_eager_to_grant: false,
         }
@@ -343,6 +347,8 @@ pub(crate) struct Budget {
 pub(crate) struct Run {
     /// An isolated retry finds fewer entities than this quickly enough with one run for each.
     pub(crate) long_reach: u32,
+    /// A worker remembers at least this many interrupted requests.
+    pub(crate) max_interrupted: usize,
     /// A visit with more field accesses goes in no group, so that comparing accesses stays cheap.
     pub(crate) max_accesses: usize,
     /// A visit whose operations take more is checked by running it.
@@ -507,6 +513,8 @@ pub(crate) struct Events {
     /// A topic that has had no event for this long no longer counts towards
     /// [`limits::TOPICS`](crate::limits::TOPICS), so topics that are named after a date do not add up.
     pub(crate) idle_topic_micros: u64,
+    /// About what an event takes in an outbox, beside its value and two copies of its key.
+    pub(crate) envelope_bytes: usize,
 }
 
 /// Log lines, spans and the counts for each function.

@@ -213,6 +213,13 @@ const BODIES: &[(&str, Body)] = &[
         };
         keys.iter().enumerate().try_fold(0, next).map(|_| count.to_string())
     }),
+    ("wander_to_large", |scope, call, count| {
+        let result = call(scope, ("root", "wander", count), true)?;
+        // The very next epoch overwrites this one.
+        let large = format!("large-{}", 2 * (scope.now() + 1) % 16);
+        call(scope, (&large, "count", 0), true)?;
+        Ok(String::from_utf8_lossy(&result).into())
+    }),
     ("copy", |scope, call, length| {
         call(scope, ("original", "front", 0), true)?;
         scope.write(FieldId(0), &vec![0; length]);
@@ -582,11 +589,16 @@ fn a_long_read_finishes_while_more_is_overwritten_than_owners_can_keep() {
     assert_eq!(read_beside_large_writes("walk").as_deref(), Some("61"));
 }
 
-/// A known issue: see journal/bugs/B2.md.
 #[test]
-#[should_panic = "no reply"]
 fn a_read_whose_keys_keep_changing_finishes_too() {
     assert_eq!(read_beside_large_writes("wander").expect("no reply"), "60");
+}
+
+/// A known issue: see journal/bugs/K53.md.
+#[test]
+#[should_panic = "no reply"]
+fn a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten() {
+    read_beside_large_writes("wander_to_large").expect("no reply");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use epochwright_engine::testing::{Oracle, RandomApplication, SeededRng};
 use epochwright_engine::{
     Abort, Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochReport, Function,
     FunctionId, GatewayId, Input, Invocation, Json, Lockstep, Monitor, Partition, Placement,
-    QuarantineDecision, Reply, Request, Running, Scope, Secret, Stamp, Stop, TimerRun,
+    QuarantineDecision, Reply, Request, Retention, Running, Scope, Secret, Stamp, Stop, TimerRun,
 };
 
 const PARTITIONS: u32 = 32;
@@ -20,6 +20,7 @@ const STANDSTILLS: u64 = 1 << 20;
 thread_local! {
     static RUNS: RefCell<Vec<TimerRun>> = const { RefCell::new(Vec::new()) };
     static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static HEALTHY_RUNS: Cell<usize> = const { Cell::new(0) };
     static LAST_ENTERED: Cell<Option<Running>> = const { Cell::new(None) };
 }
 
@@ -230,6 +231,10 @@ impl Application for Scheduler {
             "emit" if invocation.key.contains("aborts") => {
                 return Err(Stop::Abort(Abort { code: "no".into(), message: "no".into() }.into()));
             }
+            "emit" => {
+                HEALTHY_RUNS.set(HEALTHY_RUNS.get() + 1);
+                0
+            }
             _ => 0,
         };
         (0..timers).try_for_each(|_| scope.schedule(None, 0, call))?;
@@ -271,6 +276,7 @@ fn timers_that_emit_to_a_blocked_topic_delay_no_others_and_run_once_it_is_unbloc
     for (stuck_key, topic) in [("emit blocked", "blocked"), ("emit aborts", "failed_timers")] {
         let (mut first, mut replay) =
             (cluster(&application, 2, None), cluster(&application, 3, None));
+        leave_reserve(&mut first, 0);
         // Returns how many timers ran.
         let mut run = |is_blocked: bool, calls: &[Call]| {
             for engine in &mut first.engines {
@@ -348,13 +354,53 @@ fn a_timer_runs_while_its_entity_is_overloaded() {
     assert!(has_run && shed > 0);
 }
 
+fn leave_reserve(cluster: &mut Lockstep, blocked_event_bytes: usize) {
+    let retention = Retention { blocked_event_bytes, ..Retention::default() };
+    cluster.engines.iter_mut().for_each(|engine| engine.retain(retention));
+}
+
+#[test]
+fn timers_emit_to_a_blocked_topic_until_their_reserve_is_used_up() {
+    let cluster = &mut cluster(&Scheduler::with(&["set", "emit"]), 1, None);
+    leave_reserve(cluster, 100_000);
+    run(cluster, &[set("emit blocked", "1000")]);
+    let mut ran_while = |blocked: &[&str]| -> usize {
+        let each = (0..200).flat_map(|_| {
+            cluster.engines[0].block_topics(blocked.iter().map(|it| (*it).into()).collect());
+            run(cluster, &[]).0.into_values()
+        });
+        each.sum()
+    };
+    let on_reserve = ran_while(&["blocked"]);
+    assert!((500..1000).contains(&on_reserve), "{on_reserve}");
+    assert_eq!(ran_while(&[]), 1000 - on_reserve);
+}
+
+/// A known issue: see journal/bugs/B20.md.
+#[test]
+#[should_panic = "it waits"]
+fn a_timer_runs_without_a_reserve_too() {
+    let cluster = &mut cluster(&Scheduler::with(&["set", "emit"]), 1, None);
+    leave_reserve(cluster, 0);
+    cluster.engines[0].block_topics(["blocked".into()].into());
+    run(cluster, &[set("emit blocked", "1")]);
+    (0..10).for_each(|_| _ = run(cluster, &[]));
+    assert_eq!(next_timer(cluster), None, "it waits");
+}
+
 #[test]
 fn a_timer_does_not_wait_for_a_sweep_through_slow_ones_that_are_blocked() {
+    assert_eq!(healthy_and_all_runs_beside_blocked_ones(0), (2, 2));
+    assert_eq!(healthy_and_all_runs_beside_blocked_ones(16 << 20).0, 2);
+}
+
+fn healthy_and_all_runs_beside_blocked_ones(reserve: usize) -> (usize, usize) {
     let application = Scheduler::with(&["set", "emit"]);
     let (mut first, mut replay) = (cluster(&application, 1, None), cluster(&application, 2, None));
     first.engines[0].block_topics(["blocked".into()].into());
     let stuck = [set("emit blocked slowly", "1000"); 10];
-    let mut ran = 0;
+    leave_reserve(&mut first, reserve);
+    let (mut healthy, mut ran) = (0, 0);
     // Epochs are 100 ms apart. A second heap falls due during the sweep through the first.
     for epoch in 0..100 {
         let calls = match epoch {
@@ -363,13 +409,14 @@ fn a_timer_does_not_wait_for_a_sweep_through_slow_ones_that_are_blocked() {
             _ => &[],
         };
         let mut input = input(epoch * 100_000, epoch as usize * 100, calls.iter().copied());
+        HEALTHY_RUNS.set(0);
         let reports = first.run(&input);
-        ran += RUNS.take().len();
+        (healthy, ran) = (healthy + HEALTHY_RUNS.get(), ran + RUNS.take().len());
         input.replay = Some(reports[0].plan.clone());
         assert_eq!(replay.run(&input)[0].digest, reports[0].digest);
         RUNS.take();
     }
-    assert_eq!(ran, 2);
+    (healthy, ran)
 }
 
 #[test]

@@ -9,7 +9,7 @@
 //! timer gets one try. A sweep through very many is slow, so half of each epoch's quota then goes to the
 //! timers that have only just fallen due.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::model::timer::{QueueId, TimerRef};
@@ -79,11 +79,13 @@ impl Quotas {
         }
     }
 
-    /// `costs` are those of the epoch's runs on this worker.
+    /// `costs` are those of the epoch's runs on this worker. The timers of the functions `on_reserve` have emitted
+    /// to a blocked topic. That begins a sweep too, so that they hold up no timer which has no need of it.
     pub(super) fn learn(
         &mut self,
         spent: BTreeMap<QueueId, Spent>,
         costs: &[(FunctionId, Cost)],
+        on_reserve: &BTreeSet<FunctionId>,
         time: u64,
     ) {
         for (queue, Spent { function, attempts, finished, shed }) in spent {
@@ -92,7 +94,7 @@ impl Quotas {
             let past = self.costs.entry(queue).or_insert((TUNING.timers.first_cost, 1.0));
             past.0 = past.0.mul_f64(TUNING.timers.kept) + (run + TUNING.timers.overhead) * attempts;
             past.1 = past.1 * TUNING.timers.kept + f64::from(finished + shed);
-            if shed > 0 {
+            if shed > 0 || on_reserve.contains(&function) {
                 self.sweeps.entry(queue).or_insert(Sweep { last: Vec::new(), until: time });
                 self.recent.entry(queue).or_insert_with(|| start_of(time + 1));
             }

@@ -138,6 +138,7 @@ impl Timers {
         mut dispositions: Vec<(Order, Disposition)>,
         (runner, state, stats): (&Runner, &mut State, &mut EpochStats),
         quotas: &mut Quotas,
+        on_reserve: &BTreeSet<FunctionId>,
     ) {
         dispositions.sort_by_key(|(order, _)| *order);
         let expected = self.running.iter().map(|timer| timer.order);
@@ -173,7 +174,7 @@ impl Timers {
             }
         }
         remove(finished, state);
-        quotas.learn(spent, &stats.costs, runner.stamp.time);
+        quotas.learn(spent, &stats.costs, on_reserve, runner.stamp.time);
         let (mut next, time) = (None, runner.stamp.time);
         for index in state.partitions().map(|partition| &partition.timers) {
             next = index.queues().map(|(_, first)| first).chain(next).min();

@@ -4,6 +4,9 @@
 //! With no pins nothing is kept. Each state that has a pin gets a *generation*, which holds the
 //! entities as they were then, as far as they were written before the next generation began. So a
 //! long read costs one row for each entity that is written meanwhile, however often.
+//!
+//! When they take too much memory, the *heavy* rows go first: those that keep large values or parts of maps.
+//! Only a read that needs one of those then loses its state.
 
 use std::collections::VecDeque;
 
@@ -22,8 +25,31 @@ pub(super) struct Versions {
 
 struct Generation {
     epoch: Epoch,
-    rows: KeyMap<Row>,
-    bytes: usize,
+    rows: KeyMap<Version>,
+    /// What its keys and small fields take, and what the rest does.
+    light_bytes: usize,
+    heavy_bytes: usize,
+}
+
+struct Version {
+    /// `None` if it is lost.
+    row: Option<Row>,
+    is_heavy: bool,
+}
+
+impl Generation {
+    fn bytes(&self) -> usize {
+        self.light_bytes + self.heavy_bytes
+    }
+
+    /// Returns how many bytes that frees.
+    fn drop_heavy_rows(&mut self) -> usize {
+        for at in (0..self.rows.len()).take_while(|_| self.heavy_bytes > 0) {
+            let Version { row, is_heavy } = &mut self.rows[at];
+            row.take_if(|_| *is_heavy);
+        }
+        std::mem::take(&mut self.heavy_bytes)
+    }
 }
 
 impl Versions {
@@ -41,7 +67,7 @@ impl Versions {
         }
         let first = self.generations.binary_search_by_key(&epoch, |it| it.epoch).ok()?;
         let kept = self.generations.range(first..).find_map(|generation| generation.rows.get(key));
-        Some(kept.cloned().unwrap_or_else(|| state.read(key)))
+        kept.map_or_else(|| Some(state.read(key)), |it| it.row.clone())
     }
 
     /// Takes the entities that are about to change, as they are at `present` and as they will be.
@@ -57,27 +83,42 @@ impl Versions {
             self.generations.push_back(Generation {
                 epoch: present,
                 rows: KeyMap::default(),
-                bytes: 0,
+                light_bytes: 0,
+                heavy_bytes: 0,
             });
         }
         let Some(generation) = self.generations.back_mut() else { return };
         for (key, old, new) in rows {
-            generation.rows.find_or_push(key, || {
-                let replaced = old.large_changes(new).filter_map(|(_, large)| Some(large?.bytes()));
-                generation.bytes +=
-                    size_of::<(EntityKey, Row)>() + old.small.len() + replaced.sum::<usize>();
-                old.clone()
+            let mut heavy_bytes = 0;
+            let at = generation.rows.find_or_push(key, || {
+                heavy_bytes = old.large_changes(new).filter_map(|(_, it)| Some(it?.bytes())).sum();
+                generation.light_bytes += size_of::<(EntityKey, Version)>() + old.small.len();
+                Version { row: Some(old.clone()), is_heavy: false }
             });
-            // The kept row shares the rest of its maps with the present one.
-            let replaced = new.entry_changes(old).map(|(_, it)| it.old.map_or(0, <[u8]>::len));
-            let leaves = replaced.map(|bytes| bytes + TUNING.maps.leaf_bytes).sum::<usize>();
-            generation.bytes += leaves.min(old.maps().bytes());
+            if let Version { row: Some(_), is_heavy } = &mut generation.rows[at] {
+                // The kept row shares the rest of its maps with the present one.
+                let replaced = new.entry_changes(old).map(|(_, it)| it.old.map_or(0, <[u8]>::len));
+                let leaves = replaced.map(|bytes| bytes + TUNING.maps.leaf_bytes).sum::<usize>();
+                heavy_bytes += leaves.min(old.maps().bytes());
+                *is_heavy |= heavy_bytes > 0;
+                generation.heavy_bytes += heavy_bytes;
+            }
         }
-        let mut bytes: usize = self.generations.iter().map(|generation| generation.bytes).sum();
+        self.shrink_to(TUNING.reads.max_version_bytes);
+    }
+
+    fn shrink_to(&mut self, limit: usize) {
+        let mut bytes: usize = self.generations.iter().map(Generation::bytes).sum();
+        let mut light_bytes: usize = self.generations.iter().map(|it| it.light_bytes).sum();
         while let Some(dropped) =
-            self.generations.pop_front_if(|_| bytes > TUNING.reads.max_version_bytes)
+            self.generations.pop_front_if(|_| bytes > limit && light_bytes > limit / 2)
         {
-            bytes -= dropped.bytes;
+            (bytes, light_bytes) = (bytes - dropped.bytes(), light_bytes - dropped.light_bytes);
+        }
+        for generation in &mut self.generations {
+            if bytes > limit {
+                bytes -= generation.drop_heavy_rows();
+            }
         }
     }
 }
