@@ -332,7 +332,7 @@ impl Attempt {
         cx: &mut Context,
     ) -> bool {
         assert!(!self.is_suspect, "a suspect ran on guessed state");
-        let may_guess = !cx.runner.unpredicted.contains(&self.transaction.function);
+        let may_guess = cx.runner.may_guess(&self.transaction);
         cx.runner.is_dry_run = may_guess && scratch.rows.len() > 0;
         let view = &mut |key: &EntityKey, state: &State| {
             scratch.rows.get(key).filter(|_| may_guess).cloned().or_else(|| view(key, state))

@@ -44,7 +44,7 @@ pub(super) fn run(
 ) -> Run {
     let application = runner.application.clone();
     let touches = std::mem::take(&mut runner.buffers.touches);
-    let may_guess = !runner.unpredicted.contains(&transaction.function);
+    let may_guess = runner.may_guess(transaction);
     // Only real rows can show that a transaction frees memory.
     let may_predict = mode == RunMode::Optimistic && !transaction.history.must_free && may_guess;
     let mut execution = Execution {
@@ -74,7 +74,10 @@ pub(super) fn run(
         false => execution.enter(&transaction.root, transaction.invocation()),
     };
     let outcome = match execution.stop.map_or(returned, Err) {
-        _ if execution.runner.monitor.is_interrupted() => None,
+        _ if execution.runner.monitor.is_interrupted() => {
+            execution.runner.note_interruption(transaction.request);
+            None
+        }
         Ok(result) => Some(Ok(result)),
         Err(Stop::Abort(abort)) => {
             execution.run.output += abort.code.len() + abort.message.len();
@@ -290,7 +293,7 @@ impl Execution<'_, '_> {
         entry: &TraceEntry,
     ) -> Result<Json, Stop> {
         self.run.touches[callee].map_reads.expect(self.runner.guesses.spans(invocation.function));
-        if self.mode == RunMode::Optimistic && !invocation.result_used {
+        if self.mode == RunMode::Optimistic && !invocation.result_used && self.assumes_return() {
             self.record(callee, entry);
             self.record(callee, &TraceEntry::Return(&[]));
             self.run_blind(callee, invocation);
@@ -320,10 +323,20 @@ impl Execution<'_, '_> {
             return Err(Stop::Pending);
         }
         if !invocation.result_used {
-            return Ok(Json::new());
+            return self.assumes_return().then(Json::new).ok_or(Stop::Pending);
         }
         self.take_guess()?;
         self.runner.guesses.result(invocation.function).ok_or(Stop::Pending)
+    }
+
+    /// Whether the run goes on past a call that has not run, and whose result it does not use. That call might
+    /// abort, so this is a guess too.
+    fn assumes_return(&self) -> bool {
+        let may_assume = self.may_guess || !self.runner.was_interrupted(self.request);
+        if may_assume {
+            self.runner.monitor.predicted();
+        }
+        may_assume
     }
 
     /// Fails if the run has made all the guesses that it may.

@@ -1,0 +1,118 @@
+//! Loops that end on every real state, and what they cost on guesses.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use epochwright_engine::{
+    Action, Answer, Application, Batch, BatchWriter, Call, Function, FunctionId, GatewayId, Input,
+    Invocation, Json, Lockstep, Monitor, Placement, Reply, Request, Running, Scope, Stop,
+};
+
+thread_local! {
+    static HAS_GUESSED: Cell<bool> = const { Cell::new(false) };
+    static IS_LOOPING: Cell<bool> = const { Cell::new(false) };
+    static INTERRUPTS: Cell<u32> = const { Cell::new(0) };
+    static HANGS: Cell<u32> = const { Cell::new(0) };
+}
+
+struct Watchdog;
+
+impl Monitor for Watchdog {
+    fn enter(&self, _: Running) {
+        HAS_GUESSED.set(false);
+        IS_LOOPING.set(false);
+    }
+
+    fn predicted(&self) {
+        HAS_GUESSED.set(true);
+    }
+
+    fn is_interrupted(&self) -> bool {
+        IS_LOOPING.get() && HAS_GUESSED.get()
+    }
+}
+
+/// Stands for an endless loop.
+fn spin() -> Result<Json, Stop> {
+    IS_LOOPING.set(true);
+    let count = if HAS_GUESSED.get() { &INTERRUPTS } else { &HANGS };
+    count.set(count.get() + 1);
+    Err(Stop::Pending)
+}
+
+const NAMES: [&str; 4] = ["name", "refuse", "read_all", "pay_and_count"];
+
+struct Loops([Function; 4]);
+
+impl Application for Loops {
+    fn version(&self) -> &str {
+        "1"
+    }
+
+    fn functions(&self) -> &[Function] {
+        &self.0
+    }
+
+    fn check_arguments(&self, _: FunctionId, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+        let mut call = |function, key: &str, result_used| {
+            scope.call(Invocation {
+                function: FunctionId(function),
+                key,
+                result_used,
+                ..invocation
+            })
+        };
+        match NAMES[usize::from(invocation.function.0)] {
+            "name" => Ok(Json::from_slice(invocation.key.as_bytes())),
+            "refuse" => Err(Stop::abort("poor", "")),
+            "read_all" => {
+                for key in (0..60).map(|n: u32| n.to_string()) {
+                    if *call(0, &key, true)? != *key.as_bytes() {
+                        return spin();
+                    }
+                }
+                Err(Stop::abort("read", ""))
+            }
+            _ => call(1, "wallet", false).and_then(|_| spin()),
+        }
+    }
+}
+
+/// Calls the function on so many keys, and returns the codes of their aborts.
+fn finish(function: &str, keys: u64) -> Vec<String> {
+    let functions =
+        NAMES.map(|it| Function { entity: "it".into(), name: it.into(), internal: false });
+    let application: Arc<dyn Application> = Arc::new(Loops(functions));
+    let mut cluster = Lockstep::new(&application, &Placement::even(12, 3), || Box::new(Watchdog));
+    let mut batch = BatchWriter::new(GatewayId(0));
+    for (ticket, key) in (0..keys).map(|n| (n, format!("root {n}"))) {
+        let call = Call { entity: "it", key: &key, function, arguments: b"{}" };
+        batch.push(&Request { ticket, id: &key, action: Action::Run(call) });
+    }
+    let mut batch = Some(Batch::verify(batch.finish().into()).unwrap());
+    let epoch =
+        |_| cluster.run(&Input { shards: vec![Vec::from_iter(batch.take())], ..Input::default() });
+    let frames = Vec::from_iter((0..100).flat_map(epoch).flat_map(|report| report.replies));
+    let replies = frames.iter().flat_map(|(_, frame)| Reply::read_all(frame));
+    Vec::from_iter(replies.map(|reply| match reply.unwrap().answer {
+        Answer::Aborted { code, .. } => code.into(),
+        other => panic!("{other:?}"),
+    }))
+}
+
+#[test]
+fn a_loop_behind_a_call_that_will_abort_is_interrupted() {
+    assert_eq!(finish("pay_and_count", 12), ["poor"; 12]);
+    assert_eq!(HANGS.get(), 0);
+    assert!((1..=12).contains(&INTERRUPTS.get()), "{}", INTERRUPTS.get());
+}
+
+#[test]
+fn a_call_is_interrupted_at_most_once_on_each_worker() {
+    assert_eq!(finish("read_all", 1), ["read"]);
+    assert!((1..=3).contains(&INTERRUPTS.get()), "{}", INTERRUPTS.get());
+}
