@@ -315,7 +315,7 @@ impl Layer {
         Invocation { key, arguments, .. }: Invocation<'_>,
         scope: &mut dyn Scope,
     ) -> Result<Json, Stop> {
-        let id = || read(arguments).map(|Named { id }| id);
+        let id = || read(arguments).map(|Named { id, .. }| id);
         Ok(match function {
             Builtin::IsReady => json(&self.queue(key, scope)?.is_ready()?),
             Builtin::Claim => json(&self.queue(key, scope)?.claim(read(arguments)?)?),

@@ -19,6 +19,9 @@ const PIECE_ACTIONS: usize = 16;
 #[serde(deny_unknown_fields)]
 pub(super) struct Named {
     pub(super) id: String,
+    /// See [`Report::restored`](super::Report::restored).
+    #[serde(default)]
+    restored: u64,
 }
 
 pub(super) fn list(layer: &Layer, scope: &mut dyn Scope, listing: Listing) -> Result<Page, Stop> {
@@ -43,11 +46,11 @@ pub(super) fn list(layer: &Layer, scope: &mut dyn Scope, listing: Listing) -> Re
         }
         let after = after.filter(|_| first == Some(&key)).map(String::from);
         let limit_here = Some((limit - page.actions.len()) as u32);
-        let part = Listing { stuck: listing.stuck, after, limit: limit_here };
+        let part = Listing { after, limit: limit_here, ..listing };
         for record in layer.ask::<Vec<Record>>(scope, Builtin::Records, &key, &part)? {
             bytes += record.encode().len();
             let next = format!("{key}/{}", record.id);
-            page.actions.push(listed(layer, action, record));
+            page.actions.push(listed(layer, action, record, listing.restored));
             if page.actions.len() >= limit || bytes > PAGE_BYTES {
                 page.next = Some(next);
                 break;
@@ -94,7 +97,7 @@ pub(super) fn change(
         return Err(Stop::abort("unknown_action", message));
     };
     layer.tell(scope, function, &key, &named)?;
-    Ok(listed(layer, action, record))
+    Ok(listed(layer, action, record, named.restored))
 }
 
 struct Answer<'a, T> {
@@ -120,7 +123,8 @@ fn ask_all<'a, T: DeserializeOwned>(
     answers.into_iter().collect()
 }
 
-fn listed(layer: &Layer, action: &str, record: Record) -> Listed {
+fn listed(layer: &Layer, action: &str, mut record: Record, restored: u64) -> Listed {
+    record.allow_for_restore(restored);
     let raw = |json| RawValue::from_string(json).expect("only JSON is stored");
     let (state, due) = match record.state {
         State::Waiting { due } => ("waiting", Some(due)),

@@ -93,6 +93,8 @@ pub struct Listing {
     pub after: Option<String>,
     /// At most 100, which is the default. With 0 the page has only counts.
     pub limit: Option<u32>,
+    /// See [`Report::restored`].
+    pub restored: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

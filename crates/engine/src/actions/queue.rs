@@ -17,8 +17,6 @@ const CLAIM_ACTIONS: u32 = 500;
 const CLAIM_BYTES: usize = 1 << 20;
 /// Doubling stops here, unless the first backoff is longer.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
-/// How far the cluster's time may have been ahead of the clock that dated a restore.
-const CLOCK_ERROR: Duration = Duration::from_secs(2);
 
 /// The running entity, as one of an action's queues.
 pub(super) struct Queue<'a> {
@@ -118,8 +116,7 @@ impl Queue<'_> {
             }
             return store::insert(self.scope, &record).map(|()| Reported::Late);
         }
-        record.is_in_doubt |= restored > 0
-            && record.started <= restored.saturating_mul(1000).saturating_add(micros(CLOCK_ERROR));
+        record.allow_for_restore(restored);
         self.end_attempt(&mut record, ending);
         let reported = match (&record.outcome, aborted) {
             (None, _) => Reported::Waiting,

@@ -176,6 +176,21 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    /// Takes [`Report::restored`](crate::actions::Report::restored). Even a stuck action may have been retried
+    /// in the lost cluster.
+    pub(crate) fn allow_for_restore(&mut self, restored: u64) {
+        /// How far the cluster's time may have been ahead of the clock that dated a restore.
+        const CLOCK_ERROR_MILLIS: u64 = 2000;
+        if restored > 0
+            && self.started <= restored.saturating_add(CLOCK_ERROR_MILLIS).saturating_mul(1000)
+        {
+            self.is_in_doubt = true;
+            if let Some(Outcome::Failure(failure)) = &mut self.outcome {
+                failure.refused = false;
+            }
+        }
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("a vector takes any write")
     }

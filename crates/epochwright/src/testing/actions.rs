@@ -99,7 +99,7 @@ impl Cluster {
         for stuck in [true, false].into_iter().take(2 * self.application.actions().len()) {
             let mut after = None;
             loop {
-                let listing = Listing { stuck, after, limit: None };
+                let listing = Listing { stuck, after, ..Listing::default() };
                 let page: Page = self.ask(OPERATOR, "list", listing)?.expect("a listing commits");
                 all.extend(page.actions);
                 after = page.next;

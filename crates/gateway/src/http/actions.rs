@@ -20,12 +20,16 @@ const ACTIONS: (&str, &str) = (TYPE, OPERATOR);
 const JOBS: (&str, &str) = (jobs::TYPE, jobs::OPERATOR);
 
 impl Frontend {
+    fn restored(&self) -> u64 {
+        self.control.borrow().restored_time_millis().unwrap_or_default()
+    }
+
     pub(super) async fn list_actions(
         &self,
         caller: &Caller,
         head: &Parts,
     ) -> Result<Reply, Refusal> {
-        let mut listing = Listing::default();
+        let mut listing = Listing { restored: self.restored(), ..Listing::default() };
         let bad = || Refusal::bad_request("the query may have stuck=true, after=NEXT and limit=N");
         for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes())
         {
@@ -55,7 +59,8 @@ impl Frontend {
                 ));
             }
         };
-        let arguments = json!({"id": decode("the action's ID", id)?}).to_string();
+        let id = decode("the action's ID", id)?;
+        let arguments = json!({"id": id, "restored": self.restored()}).to_string();
         self.operate(caller, head, ACTIONS, function, &arguments).await
     }
 

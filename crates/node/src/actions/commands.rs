@@ -81,9 +81,14 @@ impl Command {
             .await?;
             eprintln!("{} of `{name}` are stuck", ids.len());
         }
-        let calls = ExpiringCalls::default();
+        let (calls, restored) = (ExpiringCalls::default(), super::restored(&client).await?);
         for id in ids {
-            let call = client.prepare(TYPE, OPERATOR, function, &json!({"id": id}))?;
+            let call = client.prepare(
+                TYPE,
+                OPERATOR,
+                function,
+                &json!({"id": id, "restored": restored}),
+            )?;
             let before: Listed = calls.send(&client, call).await?;
             print(&before).context("cannot print the action")?;
         }
@@ -115,7 +120,8 @@ async fn each(
     stuck: bool,
     mut take: impl FnMut(Listed) -> bool,
 ) -> Result<(), Error> {
-    let mut listing = Listing { stuck, ..Listing::default() };
+    let mut listing =
+        Listing { stuck, restored: super::restored(client).await?, ..Listing::default() };
     loop {
         let page = super::list(client, &listing).await?;
         if !page.actions.into_iter().all(&mut take) || page.next.is_none() {

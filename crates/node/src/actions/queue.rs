@@ -114,7 +114,7 @@ impl Queue {
             None => Ending::Skipped,
         };
         let restored = match ending {
-            Ending::Refused(_) | Ending::TryLater(_) => {
+            Ending::Refused(_) | Ending::TryLater(_) | Ending::Skipped => {
                 *claimed.restored.get_or_init(|| self.restored()).await
             }
             _ => 0,
@@ -164,11 +164,8 @@ impl Queue {
 
     async fn restored(&self) -> u64 {
         loop {
-            match self.runner.client.status().await {
-                // A gateway that has just started may not have read the control log yet.
-                Ok(status) if status["epoch"] != 0 => {
-                    return status["restored_time_millis"].as_u64().unwrap_or_default();
-                }
+            match super::restored(&self.runner.client).await {
+                Ok(restored) => return restored,
                 _ => sleep(TUNING.actions.error_pause).await,
             }
         }

@@ -274,7 +274,8 @@ impl Account {
     async fn list(&self, stuck: bool) -> BTreeMap<String, Listed> {
         let (mut all, mut after) = (BTreeMap::new(), None);
         loop {
-            let listing = Listing { stuck, after, limit: Some(1 + self.world.below(30) as u32) };
+            let listing =
+                Listing { stuck, after, limit: Some(1 + self.world.below(30) as u32), restored: 0 };
             let page: Page =
                 self.call([TYPE, OPERATOR, "list"], listing).await.expect("it commits");
             all.extend(page.actions.into_iter().map(|it| (it.id.clone(), it)));
