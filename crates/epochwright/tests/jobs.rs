@@ -126,6 +126,10 @@ fn a_key_that_is_listed_twice_is_called_once_and_an_empty_one_aborts() {
     show.call_off_since(2).unwrap();
     kit.run_jobs();
     assert_eq!(show.get(), Ok((2, vec![(2, 1, false)])));
+    let [event] = &kit.events("failed_timers")[..] else { panic!("the abort has no event") };
+    let report: serde_json::Value = event.value().unwrap();
+    assert_eq!(report["target"], serde_json::json!({"entity": "order", "key": ""}));
+    assert_eq!([&report["error"]["code"], &report["args"]["reason"]], ["bad_key", "rain"]);
 }
 
 #[test]

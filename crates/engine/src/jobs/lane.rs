@@ -13,6 +13,7 @@ use super::JobFunction::{Fill, Sweep};
 use super::functions::{field, text_field};
 use crate::actions::layer::{Layer, json, read};
 use crate::actions::store::{entry, first};
+use crate::model::failed_timer::{Error, Report, TOPIC, Target};
 use crate::model::job::{ABORTED, BROKEN, COMMITTED, ERROR, JobCall, decode_count};
 use crate::model::timer::TIMERS;
 use crate::{FieldId, Invocation, Scope, Stop, limits};
@@ -100,8 +101,7 @@ impl Lane<'_> {
                 }
                 self.scope.put_entry(SEEN, &seen, Some(b""))?;
                 if key.is_empty() {
-                    self.scope.write(ERROR, b"bad_key: no entity has the empty key");
-                    self.add_one(ABORTED)?;
+                    self.refuse_empty_key(&call)?;
                     continue;
                 }
                 let arguments = call.arguments.as_bytes();
@@ -113,6 +113,20 @@ impl Lane<'_> {
             return Ok(());
         }
         Fill.schedule((&*self.layer.inner, self.scope), self.key, 0)
+    }
+
+    /// No timer can have that key, so this does what the timer's abort would.
+    fn refuse_empty_key(&mut self, call: &JobCall) -> Result<(), Stop> {
+        let (code, message) = ("bad_key", "no entity has the empty key");
+        let report = Report {
+            function: &call.function,
+            target: Some(Target { entity: Some(self.layer.type_name(&call.entity)), key: "" }),
+            args: serde_json::from_str(&call.arguments).ok().filter(|_| call.arguments != "{}"),
+            error: Error { code, message },
+        };
+        self.scope.emit(TOPIC, &json(&report));
+        self.scope.write(ERROR, format!("{code}: {message}").as_bytes());
+        self.add_one(ABORTED)
     }
 
     fn count(&mut self, counter: FieldId) -> Result<u64, Stop> {

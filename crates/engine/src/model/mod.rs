@@ -8,6 +8,7 @@ pub(crate) mod encoding;
 pub(crate) mod event;
 pub mod expiry;
 pub(crate) mod extent;
+pub(crate) mod failed_timer;
 pub(crate) mod field;
 pub(crate) mod fingerprint;
 pub(crate) mod function_stats;
