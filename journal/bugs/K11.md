@@ -14,6 +14,6 @@ A first attempt gave wrong answers, and that page says why.
 
 **Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A global counter aborts. A watched row takes up to 1 KB more.
 
-**Still open.** State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](leads-engine.md).
+**Still open.** State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](K11-rust.md).
 To undo only a part of a change gives wrong answers. So all changes stay if the function can reach such state, and most stay if the application has a thread.
 A busy gateway may undo a validator's change to a table's row late. `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` is expected to fail.

@@ -12,4 +12,10 @@
 
 **Cost.** A function that returned such a value now aborts.
 
-**Still open.** An event needs only `Serialize`, so no type says how it is read, and `Some(None)` in it is `null`. The same goes for a call by name. A `serde_json::Value` still takes a client's integer of over 64 bits as a float.
+**Events.** An event needs only `Serialize`, and had `null` for `Some(None)` too. It now panics, as one with a NaN does. But a patch leaves out a member that is `None`, so its `null` is clear, and serde makes the same calls for both kinds of type.
+So `#[functions]` reads a `#[value]` back, and lets it pass if its JSON is not that of another value. Any other type passes as `json!(event)`.
+
+**Long integers.** A `serde_json::Value` took a client's integer of over 64 bits as a float. The gateway now rejects one that would be rounded.
+The tests of both are in `crates/epochwright/tests/silent_changes.rs`.
+
+**Limits.** `json!` and a client's call by name write JSON with no declared type, so there `Some(None)` is `null`. An integer is not rejected if its parameter also has a `u128`, an `i128` or an `Integer`, or is no stored type.

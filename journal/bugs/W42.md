@@ -19,7 +19,7 @@ An addition in the crate `epochwright` shows whether they are.
 A library's own `sum` and `pow` wrapped. With `opt-level` 1 or `"s"`, so did `sum` **in the checked package**, because the compiler reused the copy that an unchecked library had made.
 With the checks on for the whole profile, none of twelve expressions wrapped. So that is now the only rule, and the macro no longer reads Cargo.toml.
 
-**Limits.** `as` still drops bits. Someone who turns the checks off for one helper crate by name is not noticed, nor is someone who turns them on for `epochwright` by name or with `"*"`.
+**Limits.** For `as`, see [K15](K15.md). Someone who turns the checks off for one helper crate by name is not noticed, nor is someone who turns them on for `epochwright` by name or with `"*"`.
 The checks cost the engine [about 3%](../instructions.md).
 
 **The price.** Every project from the earlier template is refused until it has the new line. We weighed accepting the old line again. No probe can show that it is safe, since the compiler chooses which copies to reuse.

@@ -10,6 +10,8 @@
 
 **Test.** `a_purge_erases_a_dropped_field_from_the_note_of_an_index_that_went_with_its_type` in `testing/apps/chains/tests/upgrades.rs`.
 
-**Cost.** None.
+**A second fix.** If the type came back with the field but without its index, the note kept the value of that time. So did a large note that was only in the store.
+The catalog now records whether a dropped index's walk could reach its entities, and walks again when their type is back. And `purge` first waits for every index that is being dropped or rebuilt, since it may hold old values until then.
+The test is `a_type_that_returns_without_its_index_forgets_the_indexed_values`.
 
-**Still open.** From reading: if the type comes back with the field but without its index, the note keeps the value of that time until the entity is deleted. So does a note of over 256 bytes that is only in the store at that moment.
+**Cost.** Earlier releases have no such record, so each index that they dropped is walked once more. A purge takes one more checkpoint, and reads one partition.

@@ -266,10 +266,16 @@ impl epochwright_engine::Application for Application {
 
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
         let declaration = self.declarations[usize::from(function.0)];
-        (declaration.check)(arguments).map_err(|problem| {
-            let Function { entity, name, .. } = &self.functions[usize::from(function.0)];
-            format!("{problem}; {entity}.{name} takes {{{}}}", declaration.parameters.join(", "))
-        })
+        let checked = (declaration.check)(arguments);
+        checked.and_then(|()| crate::long_integers::check(declaration, arguments)).map_err(
+            |problem| {
+                let Function { entity, name, .. } = &self.functions[usize::from(function.0)];
+                format!(
+                    "{problem}; {entity}.{name} takes {{{}}}",
+                    declaration.parameters.join(", ")
+                )
+            },
+        )
     }
 
     fn shape(&self, entity: &str, field: FieldId) -> &str {
@@ -364,6 +370,7 @@ impl epochwright_engine::Application for Application {
                 scope,
                 stack_limit,
                 has_begun: false,
+                has_clear_nulls: false,
             };
             frame.enter(|| run(invocation)).map_err(|Error(stop)| stop)
         })

@@ -22,7 +22,12 @@ pub(crate) const NOT_FINITE: &str = "JSON has no infinity and no NaN";
 /// Whether `json` has a `null` in the place of one of the value's numbers.
 #[inline]
 pub(crate) fn loses_number(value: &(impl Serialize + ?Sized), json: &[u8]) -> bool {
-    json.windows(4).any(|word| word == b"null") && !is_finite(value)
+    has_null(json) && !is_finite(value)
+}
+
+#[inline]
+pub(crate) fn has_null(json: &[u8]) -> bool {
+    json.windows(4).any(|word| word == b"null")
 }
 
 /// Fails unless a `Read` reads `json` as `value`. `is_same` is the type's own comparison, if it has one.

@@ -68,7 +68,7 @@ pub trait Entity: Sized + 'static {
     /// A bad name for a topic aborts the transaction with `bad_topic`, and a value over 512 KiB with
     /// `event_too_large`. `docs/guide/events.md` describes how events are read.
     fn emit(&self, topic: &str, value: impl serde::Serialize) {
-        self.context().emit(topic, &value);
+        crate::event::emit(topic, &value);
     }
 
     /// Schedules a call, as in `self.after(delay).lapse()`. If this transaction commits, the call runs

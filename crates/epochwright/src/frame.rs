@@ -8,8 +8,6 @@ use std::ptr::NonNull;
 
 use epochwright_engine::Scope;
 
-use crate::arguments::{NOT_FINITE, loses_number};
-use crate::scratch::Scratch;
 use crate::{Application, stack};
 
 pub(crate) struct Frame<'a> {
@@ -19,6 +17,8 @@ pub(crate) struct Frame<'a> {
     pub(crate) stack_limit: stack::Limit,
     /// Its function has begun, so any further method is called through `self`.
     pub(crate) has_begun: bool,
+    /// In the next [event](crate::event), no `null` stands for two values.
+    pub(crate) has_clear_nulls: bool,
 }
 
 type Erased = Option<NonNull<Frame<'static>>>;
@@ -53,6 +53,11 @@ impl Frame<'_> {
         Self::if_running(checked).expect("an entity exists only while one of its functions runs")
     }
 
+    /// Such a run must commit what that release committed.
+    pub(crate) fn replays_earlier_release() -> bool {
+        Self::if_running(|frame| frame.scope.passes_only_json()).unwrap_or(false)
+    }
+
     /// Unlike [`with`](Self::with), this never ends the function.
     #[allow(unsafe_code)]
     #[inline]
@@ -84,14 +89,5 @@ impl Context {
 
     pub fn random(&self) -> u64 {
         Frame::with(|frame| frame.scope.random())
-    }
-
-    pub fn emit(&self, topic: &str, value: &impl serde::Serialize) {
-        let mut json = Scratch::default();
-        if let Err(error) = serde_json::to_writer(&mut *json, value) {
-            panic!("the event cannot be written as JSON: {error}");
-        }
-        assert!(!loses_number(value, &json), "the event cannot be written: {NOT_FINITE}");
-        Frame::with(|frame| frame.scope.emit(topic, &json));
     }
 }

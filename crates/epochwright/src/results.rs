@@ -47,10 +47,7 @@ fn check_for_clients<T: Serialize + DeserializeOwned>(
     json: &[u8],
 ) -> Result<(), String> {
     match serde_json::from_slice::<T>(json) {
-        Ok(read)
-            if unordered_digest(&read) != unordered_digest(result)
-                && serde_json::to_vec(&read).is_ok_and(|again| again == json) =>
-        {
+        Ok(read) if is_json_of_another(result, &read, json) => {
             Err("it would be read as another value".into())
         }
         Err(error)
@@ -62,6 +59,12 @@ fn check_for_clients<T: Serialize + DeserializeOwned>(
         }
         _ => Ok(()),
     }
+}
+
+/// Whether `read`, which came from the JSON of `value`, is another value with just that JSON.
+pub(crate) fn is_json_of_another<T: Serialize>(value: &T, read: &T, json: &[u8]) -> bool {
+    unordered_digest(read) != unordered_digest(value)
+        && serde_json::to_vec(read).is_ok_and(|again| again == json)
 }
 
 #[inline]

@@ -8,6 +8,8 @@
 //! | `self.now()` | `self.__context.now()` | `self.log.push(self.now())` borrows two fields |
 //! | `self.delete()` | `Self::delete(self)` | the type's own method of that name always wins |
 //! | `self.entity(k).f()?;` | `self.entity_dropping_result(k).f()?;` | nobody waits for the result |
+//! | `self.emit(t, e)` | first `Event(&e).note_nulls()` | only here is it known whether `e` can be read |
+//! | `n as T` | `checked_cast(n, ..)` | [an integer must not wrap](crate::casts) |
 //!
 //! The first two, the fourth and the fifth work on tokens, not syntax, so that they reach inside `format!` and
 //! its like.
@@ -27,8 +29,12 @@ pub(crate) const CONTEXT_METHODS: [&str; 3] = ["key", "now", "random"];
 /// method call would prefer them to an own method that takes `&self`.
 const SHADOWED_METHODS: [&str; 1] = ["delete"];
 
-pub(crate) fn rewrite(body: &mut Block) -> syn::Result<()> {
+pub(crate) fn rewrite(body: &mut Block, is_const: bool) -> syn::Result<()> {
     DroppedResults.visit_block_mut(body);
+    Events.visit_block_mut(body);
+    if !is_const {
+        crate::casts::check(body);
+    }
     Additions.visit_block_mut(body);
     *body = syn::parse2(rewrite_members(body.to_token_stream()))?;
     Ok(())
@@ -75,6 +81,28 @@ impl VisitMut for DroppedResults {
             reference.method = Ident::new("entity_dropping_result", reference.method.span());
         }
         visit_mut::visit_stmt_mut(self, statement);
+    }
+}
+
+struct Events;
+
+impl VisitMut for Events {
+    fn visit_expr_method_call_mut(&mut self, call: &mut syn::ExprMethodCall) {
+        visit_mut::visit_expr_method_call_mut(self, call);
+        let is_own = matches!(&*call.receiver, Expr::Path(path) if path.path.is_ident("self"));
+        if is_own && call.method == "emit" && call.args.len() == 2 {
+            let (span, event) = (Span::mixed_site().located_at(call.method.span()), &call.args[1]);
+            call.args[1] = syn::parse_quote_spanned! {span=>
+                match (#event,) {
+                    (event,) => {
+                        #[allow(unused_imports)]
+                        use ::epochwright::glue::event::{Borrowed as _, Readable as _, Unreadable as _};
+                        (&&&::epochwright::glue::event::Event(&event)).note_nulls();
+                        event
+                    }
+                }
+            };
+        }
     }
 }
 

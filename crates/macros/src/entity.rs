@@ -49,7 +49,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
         fields.iter().map(|Field { name, field_type, .. }| quote!((#name, #field_type)));
     let definitions = fields.iter().map(|field| &field.layout);
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
-    let types = fields.iter().flat_map(|field| &field.types);
+    let shapes = fields.iter().flat_map(|field| &field.shapes);
     let wrapped = fields.iter().map(|Field { declared, wrapper, .. }| {
         let syn::Field { attrs, vis, ident, ty, .. } = declared;
         quote_spanned! {ty.span()=>
@@ -100,7 +100,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
             }
 
             fn shapes() -> ::std::vec::Vec<(::epochwright::glue::FieldId, ::std::string::String)> {
-                ::std::vec![#((#all_ids, ::epochwright::glue::shape(#types))),*]
+                ::std::vec![#((#all_ids, #shapes)),*]
             }
 
             fn field_types() -> ::std::vec::Vec<(&'static str, ::epochwright::glue::FieldType)> {
@@ -162,8 +162,8 @@ struct Field {
     is_unique: bool,
     /// The `FieldId` of each type that it has had, oldest first.
     ids: Vec<TokenStream>,
-    /// The declaration of each of those types.
-    types: Vec<TokenStream>,
+    /// The shape of each of those types.
+    shapes: Vec<TokenStream>,
     /// A constant `Layout`, and its definition.
     layout_name: Ident,
     layout: TokenStream,
@@ -211,18 +211,24 @@ impl Field {
             entry_check = quote!(Self::#layout_name.check_not_entry(id));
             export = quote!(Self::#layout_name.export(const { #id }, stored, out));
         }
-        let earlier_types = (0..convert.len()).map(|at| {
+        let earlier_shapes = (0..convert.len()).map(|at| {
             let (first, later) = (&convert[at], &convert[at + 1..]);
             // Only its result may say which type a generic conversion takes.
-            quote!({
+            let typed = quote! {
                 let __first = #first;
                 let _: ::core::option::Option<#value_type> = ::core::option::Option::None.map(__first)#(.map(#later))*;
-                ::epochwright::glue::value::Type::of_parameter(&__first)
+            };
+            quote!({
+                #typed
+                ::epochwright::glue::earlier_shape(::epochwright::glue::value::Type::of_parameter(&__first), |__sample| {
+                    #typed
+                    ::epochwright::glue::samples::converted(__sample, __first)
+                })
             })
         });
         let current =
             quote_spanned!(ty.span()=> ::epochwright::glue::value::Type::of::<#value_type>());
-        let types = earlier_types.chain([current.clone()]).collect();
+        let shapes = earlier_shapes.chain([quote!(::epochwright::glue::shape(#current))]).collect();
         let field_type = match is_map {
             true => quote!(::epochwright::glue::FieldType::Json),
             false => quote!(::epochwright::glue::field_type(#current)),
@@ -246,7 +252,7 @@ impl Field {
             name,
             is_unique,
             ids,
-            types,
+            shapes,
             layout_name,
             layout,
             wrapper,

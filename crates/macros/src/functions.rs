@@ -27,7 +27,7 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
             if method.sig.constness.is_none() {
                 body::Interruptible.visit_block_mut(&mut method.block);
             }
-            body::rewrite(&mut method.block)?;
+            body::rewrite(&mut method.block, method.sig.constness.is_some())?;
             make_aborts_final(method, signature.as_ref());
             signatures.extend(signature);
         }

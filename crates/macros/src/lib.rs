@@ -7,6 +7,7 @@
 
 mod action;
 mod body;
+mod casts;
 mod declare;
 mod entity;
 mod functions;

@@ -1,13 +1,18 @@
 //! The operator's commands for [indexes](epochwright_engine::indexes).
 
 use std::io::Write;
+use std::time::Duration;
 
+use anyhow::ensure;
 use epochwright_client::{Client, Error};
-use epochwright_engine::indexes::{CATALOG, ListedIndex, TYPE};
+use epochwright_cluster::View;
+use epochwright_engine::indexes::{CATALOG, ListedIndex, TYPE, catalog_partition, stale_indexes};
+use epochwright_snapshot::Snapshots;
 use serde_json::json;
 
 use crate::client_commands::Cluster;
 use crate::expiring::ExpiringCalls;
+use crate::remote::{self, Pinned, with_retries};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -60,4 +65,33 @@ pub(crate) async fn summary(client: &Client) -> Result<Vec<String>, Error> {
         )),
     };
     Ok(list(client).await?.into_iter().filter_map(line).collect())
+}
+
+/// For a purge: waits while an index is dropped or rebuilt, since it may hold deleted values until then.
+pub(crate) async fn await_stale(
+    cluster: &remote::Cluster,
+    snapshots: &Snapshots,
+) -> anyhow::Result<()> {
+    let mut reported = Vec::new();
+    loop {
+        let Pinned { checkpoint, control, lease, .. } = cluster.pin_checkpoint().await?;
+        let View { placement, secret, .. } = &checkpoint.view;
+        let id = [catalog_partition(placement, secret)];
+        let loaded = with_retries(|| snapshots.load_without_values(&checkpoint, &id)).await;
+        lease.release().await;
+        let stale = stale_indexes(&loaded?[0], secret);
+        if stale.is_empty() {
+            return Ok(());
+        }
+        let names = stale.join(", ");
+        ensure!(
+            control.time().standstill.is_none(),
+            "old entries of {names} stay for as long as the cluster's time stands still"
+        );
+        if reported != stale {
+            eprintln!("Indexes: waiting until the old entries of {names} are gone.");
+            reported = stale;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }

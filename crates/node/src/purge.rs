@@ -50,6 +50,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         for option in &args.events {
             topics.push(drop_events(cluster, option).await?);
         }
+        let swept = crate::indexes::await_stale(cluster, &snapshots).await;
         let (mut checkpoint, mut lease) = cluster.fresh_checkpoint().await?;
         // The rest of the purge may mend a damaged object that has stopped this.
         let mut erased = Ok(());
@@ -79,6 +80,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         log.and(events)?;
         erased.context("cannot erase the data that upgrades have left; run `purge` again")?;
         expired?;
+        swept.context("cannot tell that no index holds deleted data; run `purge` again")?;
         eprintln!("The purge took {:.1?}.", began.elapsed());
         println!("{}", position_line(&checkpoint));
         Ok(())

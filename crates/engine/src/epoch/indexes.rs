@@ -5,26 +5,20 @@ use crate::indexes::{CATALOG, Declared, Edit, Walk, is_walk};
 use crate::model::extent::CopyExtent;
 use crate::model::index::TAG;
 use crate::model::key::EntityKey;
-use crate::model::row::Row;
 use crate::model::timer::{DueTimer, Timer};
 use crate::state::State;
 
 /// Makes the catalog agree with the running version, as an epoch ends. Returns how many indexes are being
 /// built or dropped, if this worker has the catalog.
 pub(crate) fn update_catalog(declared: &Declared, epoch: Epoch, state: &mut State) -> u64 {
-    fn records(row: &Row) -> impl Iterator<Item = &[u8]> {
-        let tree = row.maps().tree(Declared::RECORDS);
-        tree.into_iter().flat_map(|tree| tree.iter()).map(|(_, record)| record)
-    }
-
     let key = EntityKey::new(&state.secret, TAG, CATALOG);
     if !state.owns(&key) {
         return 0;
     }
     let mut row = state.read(&key);
-    if !declared.agrees_with(row.small_value(Declared::HASH)) {
+    if !declared.agrees_with(&row) {
         let old = row.clone();
-        for edit in declared.edits(records(&old), epoch == 1) {
+        for edit in declared.edits(&old, epoch == 1) {
             match edit {
                 Edit::Field(field, Some(value)) => row.set(field, &value),
                 Edit::Field(field, None) => row.remove(field),
@@ -35,7 +29,7 @@ pub(crate) fn update_catalog(declared: &Declared, epoch: Epoch, state: &mut Stat
         }
         state.write([(&key, &old, &row)].into_iter());
     }
-    records(&row).filter(|record| Declared::is_unfinished(record)).count() as u64
+    Declared::unfinished(&row) as u64
 }
 
 /// If this encoded [`DueTimer`] is a step of a walk, appends its arguments. They follow from the state that the

@@ -12,8 +12,14 @@ use super::definition::{Index, IndexId, SHARDS};
 use super::functions::{Builtin, Indexes};
 use super::query::decode_values;
 use super::shard::{self, Counts, LISTED_DUPLICATES};
+use crate::model::application::live_types;
+use crate::model::index::TAG;
+use crate::model::key::EntityKey;
+use crate::model::row::Row;
 use crate::model::timer::{TIMERS, Timer};
-use crate::{Application, FieldId, Scope, Span, Stop, limits};
+use crate::{
+    Application, FieldId, Partition, PartitionId, Placement, Scope, Secret, Span, Stop, limits,
+};
 
 /// The catalog's key.
 pub const CATALOG: &str = "all";
@@ -35,9 +41,38 @@ pub(super) fn ready_field(index: IndexId) -> FieldId {
     FieldId(u32::from_be_bytes(*index.0.first_chunk().expect("it is longer")))
 }
 
+/// The field that it has for a dropped index, once a walk has begun that can reach its entities. No walk
+/// can while their type is dropped too.
+fn walked_field(index: IndexId) -> FieldId {
+    ready_field(index).converted("walked")
+}
+
 pub(super) const READY: &[u8] = &[1];
 
+fn records(catalog: &Row) -> impl Iterator<Item = Record> {
+    let tree = catalog.maps().tree(RECORDS);
+    tree.into_iter().flat_map(|tree| tree.iter()).map(|(_, record)| Record::decode(record))
+}
+
+pub fn catalog_partition(placement: &Placement, secret: &Secret) -> PartitionId {
+    placement.partition_of(EntityKey::new(secret, TAG, CATALOG).hash())
+}
+
+/// The indexes that may still hold values which their entities no longer have. It takes the catalog's partition.
+pub fn stale_indexes(partition: &Partition, secret: &Secret) -> Vec<String> {
+    let catalog = partition.read(&EntityKey::new(secret, TAG, CATALOG));
+    let is_first_build = |it: &Record| it.is_declared && it.build.number == 1;
+    records(&catalog)
+        .filter(|it| it.parts_left > 0 && !is_first_build(it))
+        .map(|it| it.name)
+        .collect()
+}
+
 impl Record {
+    fn is_walked(&self, catalog: &Row) -> bool {
+        catalog.small_value(walked_field(self.build.index)).is_some()
+    }
+
     fn decode(stored: &[u8]) -> Self {
         postcard::from_bytes(stored).expect("an engine stored this record")
     }
@@ -66,6 +101,8 @@ pub(crate) struct Declared {
     indexes: Vec<Index>,
     /// `None` if it has none.
     hash: Option<[u8; 8]>,
+    /// The stored names of its entity types.
+    types: Vec<String>,
 }
 
 /// A change to the catalog's row.
@@ -76,31 +113,33 @@ pub(crate) enum Edit {
 
 impl Declared {
     /// The catalog's field with the hash of the indexes that it was last made to agree with.
-    pub(crate) const HASH: FieldId = FieldId::named("\0declared");
-    pub(crate) const RECORDS: FieldId = RECORDS;
+    const HASH: FieldId = FieldId::named("\0declared");
 
     pub(crate) fn by(application: &dyn Application) -> Self {
         let mut indexes = Index::all_of(application);
         indexes.sort_by_key(|it| it.id);
         let ids = Vec::from_iter(indexes.iter().flat_map(|it| it.id.0));
-        Self { hash: (!ids.is_empty()).then(|| xxh3_64(&ids).to_le_bytes()), indexes }
+        let types = live_types(application).map(|it| it.stored.clone()).collect();
+        Self { types, hash: (!ids.is_empty()).then(|| xxh3_64(&ids).to_le_bytes()), indexes }
     }
 
-    pub(crate) fn agrees_with(&self, hash: Option<&[u8]>) -> bool {
-        hash == self.hash.as_ref().map(|it| &it[..])
+    pub(crate) fn agrees_with(&self, catalog: &Row) -> bool {
+        catalog.small_value(Self::HASH) == self.hash.as_ref().map(|it| &it[..])
+            && records(catalog).all(|it| self.can_drop(&it) == it.is_walked(catalog))
     }
 
-    pub(crate) fn is_unfinished(record: &[u8]) -> bool {
-        Record::decode(record).parts_left > 0
+    fn can_drop(&self, record: &Record) -> bool {
+        !record.is_declared && self.types.contains(&record.build.entity)
+    }
+
+    /// How many indexes are being built or dropped.
+    pub(crate) fn unfinished(catalog: &Row) -> usize {
+        records(catalog).filter(|it| it.parts_left > 0).count()
     }
 
     /// Begins a build for each index that is new or gone. A cluster's first version needs none.
-    pub(crate) fn edits<'a>(
-        &self,
-        records: impl Iterator<Item = &'a [u8]>,
-        is_first: bool,
-    ) -> Vec<Edit> {
-        let mut records = Vec::from_iter(records.map(Record::decode));
+    pub(crate) fn edits(&self, catalog: &Row, is_first: bool) -> Vec<Edit> {
+        let mut records = Vec::from_iter(records(catalog));
         for Index { id, name, stored_entity, .. } in &self.indexes {
             if records.iter().all(|it| it.build.index != *id) {
                 let build = Build { index: *id, entity: stored_entity.clone(), number: 0 };
@@ -116,7 +155,10 @@ impl Declared {
         for mut record in records {
             let id = record.build.index;
             let is_declared = self.indexes.iter().any(|it| it.id == id);
-            if std::mem::replace(&mut record.is_declared, is_declared) == is_declared {
+            let was_declared = std::mem::replace(&mut record.is_declared, is_declared);
+            let can_drop = self.can_drop(&record);
+            edits.push(Edit::Field(walked_field(id), can_drop.then(|| READY.into())));
+            if was_declared == is_declared && (!can_drop || record.is_walked(catalog)) {
                 continue;
             }
             edits.push(Edit::Field(ready_field(id), is_first.then(|| READY.into())));

@@ -19,7 +19,7 @@ mod upkeep;
 mod values;
 
 pub(crate) use self::build::{Walk, is_walk};
-pub use self::catalog::{CATALOG, ListedIndex};
+pub use self::catalog::{CATALOG, ListedIndex, catalog_partition, stale_indexes};
 pub(crate) use self::catalog::{Declared, Edit};
 pub(crate) use self::conversions::Converted;
 pub use self::definition::check;

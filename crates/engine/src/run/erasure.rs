@@ -32,6 +32,9 @@ use crate::{
 /// The mark. No MessagePack begins with this byte.
 pub(crate) const ERASED: &[u8] = &[0xc1];
 
+/// The field whose mark stands for a dropped type's timers, and for the continuations that it awaited.
+pub(crate) const ERASED_CALLS: FieldId = FieldId::named("\0erased calls");
+
 /// Only the records of erasures name this gateway. A client can choose all else in a request.
 pub(crate) const ERASER: GatewayId = GatewayId(u64::MAX);
 
@@ -165,14 +168,14 @@ impl Erasure {
             new.edit_maps(|maps| entries.for_each(|(entry, _)| maps.put(id, entry, None)));
         }
         to.write(&key, &old, &new);
-        if !is_data(id) {
+        if id == NOTED {
             return;
         }
         // The keys of a dropped type go too. Its mark is under the empty key, which no entity has.
         let marked = if of.is_some() { key } else { EntityKey::new(secret, key.tag(), "") };
         let old = to.read(&marked);
         let mut new = old.clone();
-        new.set(id, ERASED);
+        new.set(if is_data(id) { id } else { ERASED_CALLS }, ERASED);
         to.write(&marked, &old, &new);
     }
 }

@@ -6,14 +6,14 @@
 
 mod actions;
 mod jobs;
+mod meaning;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64;
-
+use self::meaning::Meaning;
 use crate::indexes::Converted;
 use crate::model::action::{PENDING, STUCK, TYPE};
 use crate::model::application::live_types;
@@ -23,11 +23,11 @@ use crate::model::job;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, OUTBOX};
 use crate::model::row::small_fields;
-use crate::model::schema_history::{argument_shapes, fields, separator, shapes_of};
+use crate::model::schema_history::{Subject, argument_shapes, fields, separator, shapes_of};
 use crate::model::shape::Encoded;
 use crate::model::timer::{TIMERS, Timer};
 use crate::run::Catalog;
-use crate::run::erasure::ERASED;
+use crate::run::erasure::{ERASED, ERASED_CALLS};
 use crate::state::{EntryKey, split_field_key};
 use crate::{
     Application, Claim, EventRecord, FieldId, FieldSchema, FunctionId, Named, Partition,
@@ -77,26 +77,6 @@ struct StoredField {
     /// All the IDs of its field, by the number of conversions.
     ids: Vec<FieldId>,
     meaning: Meaning,
-}
-
-/// How to tell that a value means to the new type what it meant to the old one.
-enum Meaning {
-    Same,
-    Compared {
-        old: Shape,
-        new: Shape,
-        is_return: bool,
-        /// The hash of the version that took the checkpoint, unless the new one has the same types.
-        other_version: Option<u64>,
-        /// An inferred shape may differ from the declared one of the same type. Declaring this name
-        /// overrules the comparison of just these two shapes.
-        pair: Option<String>,
-    },
-    /// The checkpoint, which the version with this hash took, has no shape for it.
-    Unrecorded {
-        version: u64,
-        new: Shape,
-    },
 }
 
 /// The type that reads stored data now, if any, or why none can.
@@ -206,6 +186,11 @@ impl SchemaCheck {
             if let Some(indexes) = self.indexes.as_ref().filter(|_| id == NOTED) {
                 return indexes.check(&*self.application, value);
             }
+            if id == ERASED_CALLS && stored.reader.as_ref()?.is_some() {
+                return Err("a purge has erased its dropped type's pending timers or continuations. To \
+                            go on without them, declare the type `dropped`"
+                    .into());
+            }
             let Some(field) = stored.fields.get(&id) else { return Ok(()) };
             let Some(reader) = field.reader.as_ref()? else { return Ok(()) };
             if value == ERASED {
@@ -216,6 +201,9 @@ impl SchemaCheck {
                 ));
             }
             self.application.check_field(reader, id, value)?;
+            if let Some(indexes) = &self.indexes {
+                indexes.check_value(&*self.application, (reader, id), value)?;
+            }
             field.check_meaning(value)
         })
     }
@@ -317,7 +305,14 @@ impl StoredType {
                     };
                     check_conversions(old, new, id, is_return)?;
                     let was = shapes_of(&old_type.parts, old).get(conversions).map(String::as_str);
-                    meaning = Meaning::new(was, application.shape(name, id), application, history)?;
+                    let former = &Subject::Field(id).former_shapes(&old_type.parts);
+                    meaning = Meaning::new(
+                        was,
+                        application.shape(name, id),
+                        former,
+                        application,
+                        history,
+                    )?;
                     Ok(Some(name.clone()))
                 });
                 let (name, ids) = (old.name.clone(), old.ids().collect());
@@ -330,7 +325,9 @@ impl StoredType {
         let own = all.filter(|(_, it)| matches!(&reader, Ok(Some(name)) if *name == it.entity));
         let functions = BTreeMap::from_iter(own.map(|(id, function)| {
             let was = recorded.as_ref().map(|it| *it.get(&*function.name).unwrap_or(&Shape::PLAIN));
-            let meaning = Meaning::new(was, application.arguments_shape(id), application, history);
+            let former = &Subject::Arguments(&function.name).former_shapes(&old_type.parts);
+            let meaning =
+                Meaning::new(was, application.arguments_shape(id), former, application, history);
             (function.name.clone(), (id, meaning))
         }));
         let live = reader.as_ref().ok().and_then(Option::as_deref);
@@ -362,74 +359,6 @@ impl StoredType {
             "it was stored with {was}, and would not be found with another. Keep that for this \
              type. To place its data anew, add a new type and copy the entities to it"
         ))
-    }
-}
-
-impl Meaning {
-    fn new(
-        was: Option<&str>,
-        is: &str,
-        application: &dyn Application,
-        history: &SchemaHistory,
-    ) -> Result<Self, String> {
-        Ok(match was.filter(|was| !was.is_empty()) {
-            Some(was) => {
-                let (old, new) = (Shape::parse(was)?, Shape::parse(is)?);
-                let pair = old
-                    .is_inferred_unlike(&new)
-                    .then(|| format!("type-{:016x}", xxh3_64([was, is].concat().as_bytes())));
-                let is_vouched_for = pair.iter().any(|it| application.same_types_as().contains(it));
-                if was == is && !old.has_opaque_parts() || is_vouched_for {
-                    return Ok(Self::Same);
-                }
-                let is_return = history.has_run(application);
-                let is_other = !is_return && !history.has_same_types(application);
-                let other_version = history.last_version().filter(|_| is_other);
-                Self::Compared { old, new, is_return, other_version, pair }
-            }
-            None if ["", Shape::PLAIN].contains(&is) => Self::Same,
-            None if history.has_same_types(application) => Self::Same,
-            None => {
-                let version = history.last_version().unwrap_or_default();
-                Self::Unrecorded { version, new: Shape::parse(is)? }
-            }
-        })
-    }
-
-    fn check(&self, what: fmt::Arguments, value: Encoded, remedy: &str) -> Result<(), String> {
-        match self {
-            Self::Same => Ok(()),
-            Self::Compared { old, new, is_return, other_version, pair } => {
-                let checked = old.check(new, value, *is_return, other_version.is_none());
-                checked.map_err(|problem| match (other_version, pair) {
-                    (Some(version), Some(_)) if problem.starts_with(Shape::OPAQUE) => format!(
-                        "{what} cannot be compared ({problem}). Leave changes of stored types to a \
-                         later upgrade, apart from `#[value]` and `Opaque`, and declare that with \
-                         `.same_types_as(\"{version:016x}\")`"
-                    ),
-                    (Some(version), None) if problem.starts_with(Shape::OPAQUE) => format!(
-                        "{what} cannot be compared ({problem}). If that type still reads every \
-                         stored value as it did, declare that with \
-                         `.same_types_as(\"{version:016x}\")`. Store a `#[value]` type in its \
-                         place to spare later upgrades that"
-                    ),
-                    (_, Some(pair)) if !old.0.is_empty() => format!(
-                        "{what} would be misread ({problem}). {remedy}. Or, if that type is as it was, \
-                         declare that with one more `.same_types_as(\"{pair}\")`"
-                    ),
-                    _ => format!("{what} would be misread ({problem}). {remedy}"),
-                })
-            }
-            Self::Unrecorded { version, new } => new.check_unambiguous(value).map_err(|problem| {
-                format!(
-                    "{what} could be misread ({problem}), since the build that stored it did not \
-                     record its type. In Python, run the code unchanged on this release first. Or, if \
-                     every stored type is as it was, declare that with \
-                     `.same_types_as(\"{version:016x}\")` in Rust, or \
-                     `__same_types_as__ = \"{version:016x}\"` in Python"
-                )
-            }),
-        }
     }
 }
 

@@ -51,7 +51,7 @@ impl Oracle {
         let mut catalog = Catalog::new(&*application);
         catalog.secret = secret;
         let (key, mut fields) = (EntityKey::new(&secret, index::TAG, CATALOG), Fields::new());
-        for edit in Declared::by(&*application).edits(std::iter::empty(), true) {
+        for edit in Declared::by(&*application).edits(&Default::default(), true) {
             let place = |field| (key.bytes().to_vec(), field);
             match edit {
                 Edit::Field(field, value) => {

@@ -119,6 +119,7 @@ declare! {
     [T: Value + PartialEq] RangeInclusive<T> => Kind::Converted(Conversion {
         source: limits::<T>(&["start", "end"]).into(),
         can_fail: false,
+        read: None,
         variants: Vec::new(),
         parts: vec![Type::of::<T>()],
     }), |a, b| a == b && same_items([a.start(), a.end()], [b.start(), b.end()]);

@@ -66,6 +66,22 @@ impl Proof {
     }
 }
 
+/// Whether an integer of over 64 bits can go only into a part that takes any JSON, and so becomes a float.
+pub(crate) fn rounds_long_integers(ty: Type) -> bool {
+    let (mut seen, mut open, mut takes_any) = (BTreeSet::new(), vec![ty], false);
+    while let Some(ty) = open.pop() {
+        let kind = (ty.kind)();
+        if matches!(kind, Kind::Integer { bits: 128, .. })
+            || ty.id == TypeId::of::<crate::Integer>()
+        {
+            return false;
+        }
+        takes_any |= ty.name.contains("serde_json::") && !ty.name.contains("RawValue");
+        open.extend(parts(&kind).into_iter().filter(|it| seen.insert(it.id)));
+    }
+    takes_any
+}
+
 fn round_trips(ty: Type, known: &mut BTreeMap<TypeId, bool>) -> bool {
     if let Some(answer) = known.get(&ty.id) {
         return *answer;

@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 use epochwright_engine::Shape;
 use epochwright_engine::shape::{self, Form, Node, Record, Tag};
 
-use super::value::{Body, Conversion, Kind, Member, Presence, Style, Tagging, Type, Variant};
+use super::samples::readings;
+use super::value::{Body, Conversion, Kind, Member, Presence, Read, Style, Tagging, Type, Variant};
 
 /// The result is [`Shape::PLAIN`] if the stored bytes say all that there is.
 pub fn shape(ty: Type) -> String {
@@ -19,6 +20,14 @@ pub fn shape(ty: Type) -> String {
     nodes.index(ty);
     let is_needed = nodes.all.iter().any(has_meaning);
     nodes.finish(is_needed)
+}
+
+/// The same for the parameter of one of a field's conversions, which `convert` runs.
+pub fn earlier_shape(ty: Type, convert: Read) -> String {
+    let mut nodes = Nodes::default();
+    nodes.index(ty);
+    nodes.all[0].converted = readings(&Kind::Pointer(ty), convert);
+    nodes.finish(true)
 }
 
 /// The same for a function's arguments. Their own names are no reason for a shape, and what stands in
@@ -155,6 +164,12 @@ impl Nodes {
 
     fn describe_conversion(&mut self, ty: Type, conversion: Conversion, node: &mut Node) {
         let first = node.forms.len();
+        if let Some(read) = conversion.read.filter(|_| node.readings.is_empty()) {
+            node.readings = readings(&conversion.source, read);
+        }
+        if conversion.can_fail {
+            node.validators.push(format!("try_from {}", node.validators.len()));
+        }
         self.describe_kind(ty, *conversion.source, node);
         for form in node.forms[first..].iter_mut().filter(|_| conversion.can_fail) {
             form.condition.get_or_insert_with(|| "try_from".into());

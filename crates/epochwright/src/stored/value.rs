@@ -149,6 +149,8 @@ pub struct Conversion {
     /// What reads the stored value.
     pub source: Box<Kind>,
     pub can_fail: bool,
+    /// It shows the members of the value that the application's code makes.
+    pub read: Option<Read>,
     /// An enum's variants by their names in the code, with the value of each that has no content.
     pub variants: Vec<(&'static str, Option<MakeSample>)>,
     /// The types of its own members, which need not declare anything.
@@ -157,6 +159,9 @@ pub struct Conversion {
 
 /// It runs the application's code, such as a `Default`.
 pub type MakeSample = fn() -> Sample;
+
+/// Runs the application's code on a stored value. It returns `None` if that refuses the value.
+pub type Read = fn(&[u8]) -> Option<serde_json::Value>;
 
 /// One value that a declaration names.
 pub struct Sample {

@@ -957,6 +957,8 @@ fn a_purge_erases_the_timers_of_a_dropped_type() {
     cluster.erase(cluster.leftovers());
     assert!(!cluster.holds("ada") && cluster.leftovers().is_empty());
     assert_eq!(cluster.engines.engines[0].next_timer(), None);
+    cluster.refuse(version(), "a purge has erased its dropped type's pending timers");
+    cluster.upgrade(version().dropped(["trial"]).with_version("3"));
 }
 
 #[test]
@@ -1551,7 +1553,7 @@ fn an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result() {
             cluster.engines.run(&input);
         }
         cluster.save();
-        cluster.upgrade(converting!(|it| it.trim_end().into()));
+        cluster.change_on_purpose(|| converting!(|it| it.trim_end().into()));
         let Err(error) = cluster.try_upgrade(edited()) else {
             accepted.push(case);
             continue;
@@ -1567,4 +1569,6 @@ fn an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result() {
 
 // It uses the macros above.
 mod declarations;
+mod meanings;
+mod notes;
 mod results;

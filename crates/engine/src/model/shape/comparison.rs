@@ -7,34 +7,42 @@ use rmpv::Value;
 use super::nodes::{Form, Member, Node, Record, Tag};
 use super::{
     Encoded, Shape, has_top_bit, includes, is_described, is_same_scalar, key_forms, member_of,
-    parse_stored,
+    parse_stored, readings,
 };
 
+/// What a comparison lets pass.
+#[derive(Clone, Copy)]
+pub(crate) struct Trust {
+    /// The new version has run before.
+    pub(crate) is_return: bool,
+    pub(crate) opaque_parts: bool,
+    pub(crate) edited_code: bool,
+}
+
 impl Shape {
-    /// Fails if a type of the shape `new` would take a value of this shape for something else. It
-    /// `is_return` if its version has run before. Opaque parts pass only if they are `trusted`.
-    pub(crate) fn check(
-        &self,
-        new: &Self,
-        stored: Encoded,
-        is_return: bool,
-        trusted: bool,
-    ) -> Result<(), String> {
+    /// Fails if a type of the shape `new` would take a value of this shape for something else.
+    pub(crate) fn check(&self, new: &Self, stored: Encoded, trust: Trust) -> Result<(), String> {
         let is_arguments = matches!(stored, Encoded::Arguments(_));
         let was_inferred = self.is_inferred_unlike(new);
         if self.0.is_empty() && !is_arguments && !was_inferred {
             return Ok(());
         }
-        let shapes = Shapes {
-            old: self,
-            new,
-            is_return,
-            trusted,
-            is_arguments,
-            was_inferred,
-            is_observed: false,
-        };
+        let shapes =
+            Shapes { old: self, new, trust, is_arguments, was_inferred, is_observed: false };
         shapes.check(&stored.parse()?, Some(0), Some(0))
+    }
+
+    /// The same for one part of a value, which these two nodes read.
+    pub(super) fn check_part(
+        &self,
+        new: &Self,
+        part: &Value,
+        [was, is]: [Option<usize>; 2],
+    ) -> Result<(), String> {
+        let trust = Trust { is_return: false, opaque_parts: true, edited_code: false };
+        let (is_arguments, was_inferred, is_observed) = Default::default();
+        Shapes { old: self, new, trust, is_arguments, was_inferred, is_observed }
+            .check(part, was, is)
     }
 
     /// The variants of an untagged enum that may have read `stored`, each with the conditions for that.
@@ -76,7 +84,7 @@ impl Shape {
     }
 
     /// The outermost types with names, in or at this one.
-    fn type_names(&self, index: Option<usize>) -> BTreeSet<&str> {
+    pub(super) fn type_names(&self, index: Option<usize>) -> BTreeSet<&str> {
         let (mut names, mut seen, mut open) = (BTreeSet::new(), BTreeSet::new(), vec![index]);
         while let Some(index) = open.pop() {
             let Some(node) = self.node(index).filter(|_| seen.insert(index)) else { continue };
@@ -96,8 +104,7 @@ impl Shape {
 struct Shapes<'a> {
     old: &'a Shape,
     new: &'a Shape,
-    is_return: bool,
-    trusted: bool,
+    trust: Trust,
     /// Nothing else checks that the new type uses all of those.
     is_arguments: bool,
     /// See [`Shape::is_inferred_unlike`].
@@ -119,11 +126,17 @@ impl Shapes<'_> {
         let Some(old) = old else { return Ok(()) };
         let new = self.new.node(new).unwrap_or(&unknown);
         if old.hides(stored) || new.hides(stored) {
-            return if self.trusted { Ok(()) } else { Err(Shape::OPAQUE.into()) };
+            return if self.trust.opaque_parts { Ok(()) } else { Err(Shape::OPAQUE.into()) };
         }
         self.check_parts(stored, old, new)?;
+        let own = || readings::change(&old.readings, &new.readings).filter(|_| !stored.is_nil());
+        if !self.trust.edited_code
+            && let Some(change) = readings::change(&old.converted, &new.converted).or_else(own)
+        {
+            return Err(format!("{}: {change}", Shape::EDITED));
+        }
         if self.was_inferred
-            && !self.trusted
+            && !self.trust.opaque_parts
             && let Some(gap) = old.gap(new, self.new, stored, self.is_observed)
         {
             return Err(format!("{}: the last one did not record {gap}", Shape::OPAQUE));
@@ -282,7 +295,7 @@ impl Shapes<'_> {
             let is_renamed = |new: &Member| was.named(&new.name).is_none() && has_it(new);
             let may_go = |is: &Record| {
                 is.members.iter().all(is_harmless)
-                    && (self.is_return || is.members.iter().any(is_renamed))
+                    && (self.trust.is_return || is.members.iter().any(is_renamed))
             };
             match by_code.or_else(by_name) {
                 Some(new) if has_it(new) => {
@@ -306,10 +319,28 @@ impl Shapes<'_> {
 /// that differs from a new name for the same member.
 fn check_owner([old, new]: [&Record; 2], members: [Option<&Member>; 2]) -> Result<(), String> {
     let [Some(was), Some(is)] = members.map(|it| it.map(Member::code)) else { return Ok(()) };
-    if was != is && (new.in_code(was).is_some() || old.in_code(is).is_some()) {
+    if was == is {
+        return Ok(());
+    }
+    if new.in_code(was).is_some() || old.in_code(is).is_some() {
         return Err(format!("its part `{was}` would be read as `{is}`"));
     }
-    Ok(())
+    check_renamings(old.members.iter().filter(|it| !it.name.is_empty()).filter_map(|was| {
+        let at = new.members.iter().position(|is| is.names().any(|it| *it == was.name))?;
+        (new.members[at].code() != was.code()).then_some((was.code(), at))
+    }))
+}
+
+/// Takes the renamed members or variants in their old order, each with its new place. Only that order tells
+/// two renamings from two that also exchange their stored names.
+fn check_renamings<'a>(renamed: impl Iterator<Item = (&'a str, usize)>) -> Result<(), String> {
+    match Vec::from_iter(renamed).windows(2).find(|it| it[0].1 > it[1].1) {
+        Some([(first, _), (second, _)]) => Err(format!(
+            "`{first}` and `{second}` have new names and another order, so each may get the other's \
+             value; reorder them in a later upgrade"
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn keeps_default(new: &[u8], old: &[u8]) -> bool {
@@ -402,6 +433,13 @@ impl Node {
                 let [was, is] = [was, is].map(|it| it.unwrap_or("another variant".into()));
                 return Err(format!("the stored name `{name}` would pass from {was} to {is}"));
             }
+            if was.zip(is).is_some_and(|(was, is)| was.code != is.code) {
+                check_renamings(self.tags.iter().filter_map(|was| {
+                    let name = was.names.first().unwrap_or(&was.code);
+                    let at = new.tags.iter().position(|is| is.key == was.key && is.reads(name))?;
+                    (new.tags[at].code != was.code).then_some((&was.code[..], at))
+                }))?;
+            }
         }
         Ok(())
     }
@@ -458,6 +496,12 @@ impl Node {
                     "the stored member `{name}` of an enum would be read as {now}. Keep its name, and \
                      its value {value}"
                 ));
+            }
+            if !is_kept {
+                check_renamings(self.names.iter().filter_map(|(was, value)| {
+                    let at = new.names.iter().position(|(_, it)| it == value)?;
+                    new.value_of(was).is_none().then_some((&was[..], at))
+                }))?;
             }
         }
         Ok(())

@@ -6,13 +6,15 @@
 //! not have it. So each version describes its types, the [history](crate::SchemaHistory) keeps that, and
 //! an upgrade reads every stored value by both descriptions.
 //!
-//! The last version's shape is enough: when that version took over, all the stored values had the same
+//! The last version's shape is enough, unless it says less than a `former` one: when that version took over, all the stored values had the same
 //! meaning for it as for the one before. Early builds recorded no shapes. A value of theirs is taken over
 //! only if it needs none, or if the new version [has the same types](crate::Application::same_types_as).
 
 mod comparison;
+mod former;
 mod inferred;
 pub mod nodes;
+mod readings;
 mod unrecorded;
 
 use std::borrow::Cow;
@@ -22,6 +24,7 @@ use rmpv::Value;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+pub(crate) use self::comparison::Trust;
 use self::nodes::{Member, Node, Record};
 
 /// A type and all the types inside it, which refer to each other by their index. It is stored as JSON.
@@ -37,7 +40,7 @@ pub(crate) enum Encoded<'a> {
 }
 
 impl Encoded<'_> {
-    fn parse(self) -> Result<Value, String> {
+    pub(crate) fn parse(self) -> Result<Value, String> {
         match self {
             Self::Stored(bytes) => parse_stored(bytes),
             Self::Arguments(json) => serde_json::from_slice(json)
@@ -130,6 +133,9 @@ impl Shape {
     /// Why a value is refused in a part that one of the two shapes does not describe.
     pub(crate) const OPAQUE: &str = "a version does not declare what its values mean";
 
+    /// Why a value is refused that other code reads now.
+    pub(crate) const EDITED: &str = "the code that reads it has changed";
+
     /// The empty text says nothing about its type.
     pub fn parse(text: &str) -> Result<Self, String> {
         if text.is_empty() {
@@ -158,17 +164,44 @@ impl Shape {
 
     /// Whether `new` says the same about every value of this shape. Only its enums may have gained members.
     pub(crate) fn is_kept_by(&self, new: &Self) -> bool {
+        if self.0.is_empty() || new.0.is_empty() {
+            return self.is_plain_but_for_validators() && new.is_plain_but_for_validators();
+        }
         let without_names = |node: &Node| {
             let mut parts = serde_json::json!(node);
-            (parts["names"], parts["tags"]) = Default::default();
+            for part in ["names", "tags", "readings", "validators"] {
+                parts[part] = Default::default();
+            }
             parts
         };
         self.0.len() == new.0.len()
             && self.0.iter().zip(&new.0).all(|(old, new)| {
                 old.names.iter().all(|it| new.names.contains(it))
                     && new.tags.starts_with(&old.tags)
+                    && readings::change(&old.readings, &new.readings).is_none()
                     && without_names(old) == without_names(new)
             })
+    }
+
+    /// For the shape of a function's arguments.
+    fn is_plain_but_for_validators(&self) -> bool {
+        let Some((arguments, parts)) = self.0.split_first() else { return true };
+        let has_meaning = |it: &Node| {
+            !(it.names.is_empty() && it.records.is_empty())
+                || it.is_datetime
+                || it.is_set
+                || it.float_bits.is_some()
+        };
+        !arguments.validators.is_empty() && !parts.iter().any(has_meaning)
+    }
+
+    /// Whether code may refuse a value that the `old` type took. Ask only if that [is kept](Self::is_kept_by).
+    pub(crate) fn is_stricter_than(&self, old: &Self) -> bool {
+        let plain = Node::default();
+        self.0.iter().zip(old.0.iter().chain(std::iter::repeat(&plain))).any(|(new, old)| {
+            new.validators.iter().any(|it| !old.validators.contains(it))
+                || readings::refuses_more(&old.readings, &new.readings)
+        })
     }
 
     /// The shape `old` of a function's only parameter, with the name that this has in the shape `new`.

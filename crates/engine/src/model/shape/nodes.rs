@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Shape;
 
+/// By a name for each sample, its result in JSON. That is [`REFUSED`] if there was none.
+pub type Readings = BTreeMap<String, serde_json::Value>;
+
+pub const REFUSED: &str = "$refused";
+
 /// One type. A union fills in a part for each of its alternatives.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -50,6 +55,14 @@ pub struct Node {
     pub unstored: Vec<Vec<u8>>,
     /// Nothing says what its values mean, apart from those among the names.
     pub is_opaque: bool,
+    /// If the application's code reads its values: what that made of some samples.
+    #[serde(skip_serializing_if = "Readings::is_empty")]
+    pub readings: Readings,
+    /// On the first node of a conversion's parameter: the same for that conversion.
+    #[serde(skip_serializing_if = "Readings::is_empty")]
+    pub converted: Readings,
+    /// Identifies each piece of the application's code that may refuse one of its values.
+    pub validators: Vec<String>,
     /// On the first node: the shape is that of a Rust type's declaration.
     pub is_declared: bool,
     /// Only in a shape of commit cd38d0cb: what it had inferred about a Rust type without `#[value]`.

@@ -6,7 +6,7 @@ use crate::model::action::{
 };
 use crate::model::key::EntityKey;
 use crate::model::result_type;
-use crate::model::schema_history::{argument_shapes, result_types};
+use crate::model::schema_history::{Subject, argument_shapes, result_types};
 use crate::run::Catalog;
 use crate::{Application, FunctionId, SchemaHistory, Shape, TypeSchema};
 
@@ -19,6 +19,8 @@ pub(super) struct Receiver {
     /// Both hold if the old build recorded nothing about them.
     took_a_result: bool,
     keeps_its_type: bool,
+    /// A validator may refuse a result that the old type took.
+    is_stricter: bool,
 }
 
 impl StoredType {
@@ -36,8 +38,15 @@ impl StoredType {
             let is = application.arguments_shape(id);
             let renamed = was.and_then(|was| Shape::with_parameter_of(was, is));
             let old = types.as_ref().map_or(Some(&new), |it| it.get(&name));
+            let former = &Subject::Arguments(&name).former_shapes(&old_type.parts);
+            let is_stricter = types.is_some()
+                && matches!([was.unwrap_or(is), is].map(Shape::parse), [Ok(was), Ok(is)] if is.is_stricter_than(&was));
             let receiver = Receiver {
-                call: (id, Meaning::new(renamed.as_deref().or(was), is, application, history)),
+                call: (
+                    id,
+                    Meaning::new(renamed.as_deref().or(was), is, former, application, history),
+                ),
+                is_stricter,
                 took_a_result: old.is_some(),
                 keeps_its_type: old.is_some_and(|old| result_type::includes(&new, old)),
             };
@@ -104,6 +113,11 @@ impl SchemaCheck {
             {
                 return Err(format!(
                     "an attempt may still report a result, which `{function}` could misread. {REMEDY}"
+                ));
+            } else if may_be_reported && receiver.is_stricter {
+                return Err(format!(
+                    "an attempt may still report a result, which a new validator could keep from \
+                     `{function}`. {REMEDY}"
                 ));
             }
         }

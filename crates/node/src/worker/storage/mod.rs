@@ -6,6 +6,7 @@ mod pacer;
 mod probes;
 mod retry;
 mod saver;
+mod slow_check;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use self::pacer::Pacer;
 use self::retry::Retry;
 use self::saver::{Save, Saver};
+use self::slow_check::with_progress;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 use crate::paced_store::PacedStore;
@@ -190,7 +192,7 @@ impl Storage {
         rate: Option<f64>,
         counter: ProgressCounter,
     ) {
-        let check = schema.map(|schema| check_of(&self.application, schema));
+        let check = schema.map(|it| with_progress(check_of(&self.application, it), &counter));
         let (mut snapshots, retry) = (self.snapshots.clone(), self.retry);
         snapshots.snapshots = match rate {
             Some(rate) => snapshots.snapshots.through(|store| PacedStore::new(store, rate)),
@@ -234,8 +236,8 @@ impl Storage {
         schema: &SchemaHistory,
         progress: ProgressCounter,
     ) {
-        let (snapshots, check) =
-            (self.snapshots.snapshots.clone(), check_of(&self.application, schema));
+        let check = with_progress(check_of(&self.application, schema), &progress);
+        let snapshots = self.snapshots.snapshots.clone();
         self.inbox.detach(|inbox| async move {
             for changes in all {
                 let snapshots = LoadProgress::new(&progress).attempt(&snapshots);

@@ -262,3 +262,15 @@ fn a_value_whose_meaning_is_not_declared_needs_a_declaration() {
     Cluster::new(version!(Purse() { it: Option<Stage> }), "1")
         .refuse(version!(Purse() { it: Option<Opaque<ShiftedStage>> }), "cannot be compared");
 }
+
+/// A known issue: see journal/bugs/K13.md.
+#[test]
+#[should_panic = "it was accepted"]
+#[rustfmt::skip]
+fn two_renamings_that_an_earlier_release_did_not_record_cannot_be_removed() {
+    // It had `#[serde(rename = "seat")]` on `row`, and the reverse.
+    #[value] struct Place { row: u8, seat: u8 }
+    let members = r#"[{"name":"seat","node":1},{"name":"row","node":1}]"#;
+    let old = format!(r#"[{{"observed":[{{"records":[{{"members":{members}}}]}},{{}}]}}]"#);
+    assert!(compare(b"\x82\xa4seat\x01\xa3row\x02", &old, &shape::<Place>()).is_err(), "it was accepted");
+}

@@ -112,3 +112,53 @@ fn a_result_does_not_count_for_an_action_that_has_had_no_attempt_here() {
     restored.call_at(("$actions", "charge/0"), "report", &report.to_string());
     assert_eq!(list(restored).unwrap()["actions"][0].get("result"), None);
 }
+
+#[test]
+fn the_result_of_a_running_attempt_gets_no_new_validator() {
+    macro_rules! receipt {
+        ($module:ident $(, $most:literal)?) => {
+            mod $module {
+                #[epochwright::value]
+                $(#[serde(try_from = "u64")] #[doc = stringify!($most)])?
+                pub struct Receipt(u64);
+
+                $(impl TryFrom<u64> for Receipt {
+                    type Error = &'static str;
+
+                    fn try_from(number: u64) -> Result<Self, Self::Error> {
+                        (number <= $most).then_some(Self(number)).ok_or("too large")
+                    }
+                })?
+            }
+        };
+    }
+    receipt!(any);
+    receipt!(small, 1000);
+    receipt!(tiny, 10);
+    let reason = "a new validator";
+    attempted(paying!(any::Receipt, it), None).refuse(paying!(small::Receipt, it), reason);
+    let mut cluster = attempted(paying!(small::Receipt, it), None);
+    cluster.refuse(paying!(tiny::Receipt, it), reason);
+    cluster.upgrade(paying!(small::Receipt, receipt)).upgrade(paying!(any::Receipt, it));
+}
+
+#[test]
+fn a_stuck_action_from_a_backup_is_not_called_refused() {
+    let mut cluster = Cluster::new(paying!(u64), "1");
+    let version = cluster.engines.engines[0].application().version().to_owned();
+    let mut ask = |key, function, arguments: Value| -> Value {
+        cluster.call_at(("$actions", key), function, &arguments.to_string()).parse().unwrap()
+    };
+    let lease = &ask("charge/0", "claim", json!({"version": version, "limit": 1}))[0];
+    let (id, ending) = (&lease["id"], json!({"refused": {"code": "declined", "message": ""}}));
+    let report = json!({"id": id, "lease": lease["lease"], "ending": ending, "restored": 0});
+    assert_eq!(ask("charge/0", "report", report), "stuck");
+    for restored in [0, 1] {
+        let page = ask("all", "list", json!({"stuck": true, "restored": restored}));
+        assert_eq!(page["actions"][0]["failure"]["refused"], restored == 0);
+    }
+    assert_eq!(
+        ask("all", "give_up", json!({"id": id, "restored": 1}))["failure"]["refused"],
+        false
+    );
+}

@@ -1,0 +1,38 @@
+//! The check that `#[functions]` puts around `as`.
+
+use std::any::{Any, type_name};
+
+use crate::frame::Frame;
+
+/// Panics, as an overflow does, if both types are integers and the cast changes the number.
+#[inline]
+#[track_caller]
+pub fn checked_cast<S: 'static, T: 'static>(operand: S, cast: impl FnOnce(S) -> T) -> T {
+    let given = whole(&operand);
+    let result = cast(operand);
+    if let (Some(given @ (is_negative, size)), Some(got)) = (given, whole(&result))
+        && given != got
+        && !Frame::replays_earlier_release()
+    {
+        panic!(
+            "{}{size} does not fit in `{}`. To drop bits on purpose, mask them first, as in \
+             `(n & 0xff) as u8`",
+            if is_negative { "-" } else { "" },
+            type_name::<T>()
+        );
+    }
+    result
+}
+
+/// Whether an integer is negative, and its absolute value.
+#[inline(always)]
+fn whole<T: 'static>(value: &T) -> Option<(bool, u128)> {
+    let value: &dyn Any = value;
+    macro_rules! find {
+        ($wide:ty: $($type:ty)+) => {
+            None$(.or_else(|| value.downcast_ref::<$type>().map(|it| *it as $wide)))+
+        };
+    }
+    let signed = find!(i128: i8 i16 i32 i64 i128 isize).map(|it| (it < 0, it.unsigned_abs()));
+    signed.or_else(|| find!(u128: u8 u16 u32 u64 u128 usize).map(|it| (false, it)))
+}

@@ -1,0 +1,179 @@
+//! Values that Rust or JSON would change without a word.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use epochwright::testing::{Kit, Value, json};
+use epochwright::{Result, abort, application, entity, functions, value};
+
+type Cents = u32;
+const SLOTS: u64 = 2;
+static IS_CLOSED: AtomicBool = AtomicBool::new(false);
+
+fn unsigned(amount: i64) -> u64 {
+    amount as u64
+}
+
+#[value]
+#[derive(Copy)]
+pub enum Tier {
+    Plain,
+    Gold,
+}
+
+#[value]
+pub struct Whole {
+    note: Option<Option<u8>>,
+}
+
+#[value]
+pub struct Patch {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    note: Option<Option<u8>>,
+}
+
+#[derive(serde::Serialize)]
+struct Written<'a> {
+    by: &'a str,
+    note: Option<Option<u8>>,
+}
+
+#[entity]
+pub struct Till {
+    total: u64,
+    seed: u64,
+}
+
+#[functions]
+impl Till {
+    pub fn add(&mut self, way: u8, amount: i64) -> Value {
+        self.total += 1;
+        match way {
+            0 => self.total += amount as u64,
+            1 => self.total = u64::from((amount + 1 - 1) as Cents),
+            2 => self.total = [amount].iter().map(|it| *it as u64).sum(),
+            3 => self.total = amount as _,
+            4 => return json!({"paid": [amount as u16], "none": null}),
+            _ => return format!("{:>3}", amount as usize).into(),
+        }
+        Value::Null
+    }
+
+    pub fn set(&mut self, amount: i64) {
+        self.total = unsigned(amount);
+    }
+
+    pub fn close(&self) -> Result<()> {
+        IS_CLOSED.store(true, Relaxed);
+        abort("not_allowed", "")
+    }
+
+    pub fn is_closed(&self) -> bool {
+        IS_CLOSED.load(Relaxed)
+    }
+
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    pub fn drop_bits(&mut self, number: u64, tier: Tier) -> Vec<u8> {
+        let (random, mut rest) = (self.random(), number);
+        self.seed = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let _ = (self.random() as usize % 6, random as u8, self.seed as i8, [0; SLOTS as usize]);
+        let step = -(tier as i64);
+        assert_eq!(number.wrapping_add(step as u64), number - 1);
+        let mut bytes = vec![(number >> 8) as u8, (number & 0xff) as u8, -1i8 as u8];
+        while rest > 0 {
+            bytes.push(rest as u8);
+            rest >>= 8;
+        }
+        bytes.extend([tier as u8, (number > 0) as u8, number as f64 as u8]);
+        bytes
+    }
+
+    pub fn tell(&self, way: u8) {
+        let note = Some(None);
+        match way {
+            0 => self.emit("notes", note),
+            1 => self.emit("notes", Whole { note }),
+            2 => self.emit("notes", [Written { by: self.key(), note }]),
+            3 => self.emit("notes", Patch { note }),
+            4 => self.emit("notes", json!(Whole { note })),
+            _ => self.emit("notes", Written { by: self.key(), note: None }),
+        }
+    }
+
+    pub fn echo(&self, any: Vec<Value>, _wide: Option<u128>) -> Vec<Value> {
+        any
+    }
+}
+
+#[test]
+fn a_cast_that_changes_an_integer_aborts() {
+    let kit = Kit::new(application!(Till));
+    let till = kit.entity::<Till>("a");
+    for way in 0..6 {
+        let abort = till.add(way, -5).unwrap_err();
+        assert!(abort.message.contains("-5 does not fit in `u"), "{way}: {abort:?}");
+    }
+    assert_eq!(till.add(1, 1 << 32).unwrap_err().code, "panic");
+    assert_eq!(till.total(), Ok(0));
+    (0..6).for_each(|way| _ = till.add(way, 5).unwrap());
+    assert_eq!(till.total(), Ok(5 + 2));
+}
+
+#[test]
+fn a_cast_of_bits_still_drops_some() {
+    let kit = Kit::new(application!(Till));
+    let bytes = kit.entity::<Till>("a").drop_bits(0x03_0201, Tier::Gold);
+    assert_eq!(bytes, Ok(vec![2, 1, 255, 1, 2, 3, 1, 1, 255]));
+}
+
+#[test]
+fn an_event_has_no_null_that_stands_for_two_values() {
+    let kit = Kit::new(application!(Till));
+    let till = kit.entity::<Till>("a");
+    for way in 0..3 {
+        assert!(till.tell(way).unwrap_err().message.contains("`Some(None)`"), "{way}");
+    }
+    (3..6).for_each(|way| till.tell(way).unwrap());
+    assert_eq!(kit.events("notes").len(), 3);
+}
+
+#[test]
+fn an_integer_that_a_json_value_would_round_is_rejected() {
+    use epochwright_engine::{Application, FunctionId};
+    let application = application!(Till);
+    let echo = application.functions().iter().position(|it| it.name == "echo").unwrap();
+    let check = |any: &str| {
+        let arguments = format!(r#"{{"any":[{any}],"_wide":18446744073709551617}}"#);
+        application.check_arguments(FunctionId(echo as u16), arguments.as_bytes())
+    };
+    for rounded in ["18446744073709551617", r#"{"a\"":[-9223372036854775809]}"#] {
+        assert!(check(rounded).unwrap_err().contains("would be rounded"));
+    }
+    for kept in [
+        "18446744073709551615",
+        r#""\" 18446744073709551617""#,
+        "100000000000000000000",
+        "0.12345678901234567890",
+    ] {
+        assert_eq!(check(kept), Ok(()));
+    }
+}
+
+/// A known issue: see journal/bugs/K15.md.
+#[test]
+#[should_panic = "it committed"]
+fn a_cast_in_a_helper_aborts_too() {
+    Kit::new(application!(Till)).entity::<Till>("a").set(-5).expect_err("it committed");
+}
+
+/// A known issue: see journal/bugs/K11-rust.md.
+#[test]
+#[should_panic = "the change stayed"]
+fn an_abort_undoes_a_change_to_a_static() {
+    let kit = Kit::new(application!(Till));
+    kit.entity::<Till>("a").close().unwrap_err();
+    assert_eq!(kit.entity::<Till>("a").is_closed(), Ok(false), "the change stayed");
+}
