@@ -4,6 +4,23 @@
 
 **Seen.** The last call ended 30.6 s after the last fault. Commits never stopped, but a burst at a hot key went through at about 8 calls a second.
 
-**Cause.** From the trace: a time budget keeps 250 ms of work, and sheds the rest of the burst. So each resend finishes only a few calls, and the simulator's client waits up to 2.5 s before the next.
+**Cause.** A time budget kept 250 ms of work, and shed the rest of the burst. It also shed a call after 128 epochs of waiting, however well the queue moved.
+So each resend finished only a few calls, and the simulator's client waits up to 2.5 s before the next.
 
-**Still open.** No fix was tried. A budget could keep more while no other calls wait. The seed still runs with the same limits, and is marked as expected to fail in just this way: `a_burst_of_slow_calls_ends_in_time`. Remove the mark with the fix.
+**Fix.** Calls that came within four epochs are a *burst*, which may keep 4 s of work for 512 epochs. Later calls have a backlog of their own, and half of the budget.
+If they fill that backlog too, it is an overload, and all beyond 250 ms is shed as before.
+
+| option | seed 1610, from the last fault to the audit's last reply |
+|---|---|
+| Keep a burst only until a later call waits behind it | 30.9 s |
+| Give later calls a budget of their own | 28.4 s, since the burst was still shed after 128 epochs. In an overload, one step took 14 ms instead of 8 |
+| The same, with 512 epochs | About 25 s, and 21.3 s without the audit, which is what the limit is for |
+| **The same, with one budget for both** | 9.6 s, but [H23](H23.md) had changed the seed's course by then |
+
+A backlog that piled up slowly was at first taken for a burst too, which doubled it. Most of the waiting calls must now have come together.
+
+Seed 2151492856 went from 34.8 s to 30.3 s, and no call was shed after its fourteenth second. What remained was thousands of calls in epochs of 150 ms. On its new course it takes 15.7 s.
+
+**Test.** `crates/epochwright/tests/hot_spots/bursts.rs`. Seed 1610 is no longer excused.
+
+**Cost.** A call of a burst may wait for some seconds, where it used to get `retry` at once. While later calls pass a burst, a step runs at least six slow calls instead of three.

@@ -5,7 +5,18 @@ worker, although it then got its first reply.
 
 **Cause.** A new call runs at its root in the same step in which the owner of its ID checks it.
 
-**Fix.** The root's owner remembers about its last two million calls, in 4 MiB. One that it has seen is held back for the check,
+**Fix.** Every epoch with new calls takes one more step, in which nothing runs and the owners of IDs announce the repeats. Roots drop those. A replay needs no such step, since its plan names the repeats.
+
+**Test.** `a_much_later_repeat_is_not_run_either` and the three tests before it, in `crates/engine/tests/limits.rs`.
+
+**Cost.** That step, which added about 30% to the median latency with a network's delay, and nothing that showed on one machine. The table below has the runs.
+Each worker saves 8 MiB, each call's output five bytes, and no new call is mistaken for a repeat any more.
+
+## What came before
+
+The first fixes took that step only for a while after a load. They left K36: a much later repeat still ran. A correct function must never hang a worker, so we now pay for the step, and the filter that follows is deleted.
+
+**The first fix.** The root's owner remembers about its last two million calls, in 4 MiB. One that it has seen is held back for the check,
 and so is not run if it is a repeat.
 
 A worker that has loaded a partition has seen none of its calls, and that is just when clients repeat theirs. So it says in an epoch's first step that it wants the IDs checked first.
@@ -16,13 +27,11 @@ A [standby](../standbys.md#repeats) learns its partition's calls from the owner'
 Epochs that follow each other within 250 ms now count once for each 2 ms, so a busy cluster is through them in 20 s. With epochs of 42 ms it had taken seven minutes.
 The filter has grown to 8 MiB for the standbys' calls.
 
-**Test.** `a_repeat_is_not_run` and `a_repeat_is_not_run_by_a_new_owner` in `crates/engine/tests/limits.rs`.
-
-**Cost.** 4 MiB for each worker, and one memory access for each call. One new call in 65,000 is mistaken for a repeat, and takes
+**Its cost.** 4 MiB for each worker, and one memory access for each call. One new call in 65,000 is mistaken for a repeat, and takes
 one more epoch. After a failover, a move or a restart, the next 10,000 epochs with new calls have one more step, which is 4 to 8 ms between machines. A busy cluster is through them in 20 s,
 and one with few calls after 10,000 calls. A step's summary has two more fields, in protocol 5.
 
-**Still open.** A repeat still runs first if those epochs are over, and its root's owner has never seen it or has given its slot to a later call. After 20,000 later calls to that worker, the slot is gone in one case in a hundred.
+**What it left.** A repeat still runs first if those epochs are over, and its root's owner has never seen it or has given its slot to a later call. After 20,000 later calls to that worker, the slot is gone in one case in a hundred.
 The root's owner could know every repeat only from a second list of all IDs ever used, or by taking the additional step in every epoch. The latter is now a matter of one condition, and we chose against it.
 Every call would wait for four steps instead of three, for good, to spare one restart of a worker to a function that a new call can hang just as well.
 We built that form and measured it with `larkspur bench sale` at 50,000 calls a second, on four workers of a development build that shared four cores of a busy machine:
@@ -37,7 +46,7 @@ We built that form and measured it with `larkspur bench sale` at 50,000 calls a 
 | the same, the workers' CPU time | 10.7 to 12.8 s | 10.6 to 12.5 s |
 
 Most of these epochs went from four steps to five. With the delay of a network, that adds about 30% to the median latency. Expect the same during the 10,000 epochs.
-`a_much_later_repeat_is_not_run_either` is expected to fail. The repeat still gets its first reply, and has no effect.
+The repeat still got its first reply, and had no effect.
 
 A first form of the additional step still held back the calls that a root remembered. A poisonous call that had waited for a cold reply lookup was then admitted by a cut before it had ever run, and killed a worker in each later view. The simulator's `--poison` seeds found that.
 

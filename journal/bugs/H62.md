@@ -23,4 +23,4 @@ and `a_loop_that_only_a_guess_makes_endless_costs_no_recovery` in `testing/apps/
 **Cost.** One load of a flag in each turn of a Rust loop, which was not measured. A function that really computes for over a quarter of `--call-time` after a prediction takes one more epoch.
 
 **Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside a macro's arguments. Those cost one recovery.
-The owner's check of a visit is not interrupted either, although its arguments may come from a prediction. Nor is a run on real rows that an earlier transaction then changes, or [a much later repeat](H23.md) (K36).
+The owner's check of a visit is not interrupted either, although its arguments may come from a prediction. Nor is a run on real rows that an earlier transaction then changes.

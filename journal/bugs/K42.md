@@ -6,6 +6,7 @@
 
 **Cause.** An epoch ends only when every worker has run its calls.
 
-**Still open.** Those two designs limit how long and how often a slow call holds up the others. No further fix was tried.
+**Still open.** Those two designs limit how long and how often a slow call holds up the others. No fix keeps the design: epochs are in lockstep, and a worker cannot end a step while one of its runs goes on.
+The run would have to move to another thread and finish in a later epoch, on rows that have changed by then. It would have to run again, so it would either starve or lock its entities, and stop every call that needs one. In Python it would also hold the interpreter's lock. That was not built.
 
 **Test.** `testing/known-bugs/slow-function-holds-up-all-calls.py` is expected to fail.

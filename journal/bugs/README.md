@@ -46,6 +46,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L35](L35.md) | `feed` skipped messages after a partition went back | partly fixed |
 | [L36](L36.md) | A backup removed itself, because another history was ahead of it | fixed |
 | [L37](L37.md) | A lost value stayed lost when it was written again as it was | fixed |
+| [L38](L38.md) | Going back after a purge lost a dropped type's timers | fixed |
 
 ## Wrong answers
 
@@ -100,7 +101,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W47](W47.md) | Three silent traps in Python | fixed |
 | [W48](W48.md) | `purge` succeeded on a bucket that kept the data | fixed |
 | [W49](W49.md) | An ID could change on its way | fixed |
-| [W50](W50.md) | An upgrade misreads a running action's result | partly fixed |
+| [W50](W50.md) | An upgrade misreads a running action's result | fixed |
 | [W51](W51.md) | An abort through `self` can be caught | fixed |
 | [W52](W52.md) | A model in a union arrived as another class | fixed |
 | [W53](W53.md) | A model's defaults were replaced by the receiver's | fixed |
@@ -126,7 +127,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W73](W73.md) | An export shows the mark of a purge as an entity | fixed |
 | [W74](W74.md) | The index of a type without functions is empty | fixed |
 | [W75](W75.md) | Records with an empty `id` ran only once | fixed |
-| [W76](W76.md) | A purge leaves a dropped field's value in an index's note | partly fixed |
+| [W76](W76.md) | A purge leaves a dropped field's value in an index's note | fixed |
 | [W77](W77.md) | A cursor from before a topic's first event passed over an accepted loss | fixed |
 | [W78](W78.md) | `--until` trusted dates that were wrong | partly fixed |
 | [W79](W79.md) | A call through `self` changed values, and passed some that broke their hints | fixed |
@@ -134,6 +135,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W81](W81.md) | A model's unset members arrived as set | fixed |
 | [W82](W82.md) | An `Abort` with another base could be caught | fixed |
 | [W85](W85.md) | A client's `OrderedDict` arrived sorted by key | fixed |
+| [W83](W83.md) | A stuck action from a backup was called refused | fixed |
+| [W84](W84.md) | An old confirmation vouched for a clock that had jumped since | fixed |
 
 ## Security
 
@@ -180,7 +183,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H20](H20.md) | `gather` and `all` ran on past the transaction's limits | fixed |
 | [H21](H21.md) | A legal call of 60 MB never finished | fixed |
 | [H22](H22.md) | With full memory even the deletion that would free it was refused | fixed |
-| [H23](H23.md) | A repeated ID ran before it was checked | partly fixed |
+| [H23](H23.md) | A repeated ID ran before it was checked | fixed |
 | [H24](H24.md) | The engine panicked if a transaction passed 64 MiB after its abort | fixed |
 | [H25](H25.md) | One slow OSD disk stopped all commits | fixed |
 | [H26](H26.md) | One endpoint's 404 stopped every recovery | fixed |
@@ -232,6 +235,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H77](H77.md) | A follower never found a restarted cluster | fixed |
 | [H78](H78.md) | `up` could not open a folder that had crashed under another protocol | fixed |
 | [H79](H79.md) | An eviction, and then a lost zone, left commits waiting for the store | fixed |
+| [H80](H80.md) | A loop behind another entity's abort restarted a worker | fixed |
 
 ## Other broken promises
 
@@ -256,7 +260,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B17](B17.md) | A memory limit below 256 MiB was neither kept nor refused | fixed |
 | [B18](B18.md) | A signal to the process group of `up` leaves no last checkpoint | fixed |
 | [B19](B19.md) | `--dir` of a crashed cluster led to another cluster | fixed |
-| [B20](B20.md) | A timer was late while the log did not take its events | open |
+| [B20](B20.md) | A timer was late while the log did not take its events | partly fixed |
 | [B21](B21.md) | A deep value blocked `export` and every upgrade | fixed |
 | [B22](B22.md) | Python as teams run it | fixed |
 | [B27](B27.md) | Four faults with a Kafka of one's own | fixed |
@@ -269,7 +273,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B34](B34.md) | `epochwright-types --bigint` typed a list of integers as a number | fixed |
 | [B35](B35.md) | `feed` passed over every message if the gateways' address had a stray path | fixed |
 | [B36](B36.md) | UTF-16 without a byte order mark did not get 415 | fixed |
-| [B37](B37.md) | A burst of slow calls ends over 30 s after the last fault | open |
+| [B37](B37.md) | A burst of slow calls ends over 30 s after the last fault | fixed |
+| [B38](B38.md) | A call was interrupted once for each of its guesses | fixed |
 
 ## Shortfalls that the documents admitted
 
@@ -285,8 +290,12 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | partly fixed |
 | [K10](K10.md) | `import` left out rows and succeeded | open |
 | [K11](K11.md) | An aborted call's change to a global stayed | partly fixed |
-| [K14 and K20 in Rust](K14-rust.md) | A client gets another value | partly fixed |
+| [K11 in Rust](K11-rust.md) | An aborted call's change to a static stays | open |
+| [K12](K12.md) | An upgrade changed what stored data means | partly fixed |
+| [K13](K13.md) | The first upgrade from an older build checks less | partly fixed |
+| [K14 and K20 in Rust](K14-rust.md) | A client gets another value | fixed |
 | [K14](K14-python.md) | Python values that changed on their way | partly fixed |
+| [K15](K15.md) | An integer wrapped through `as`, and was committed | partly fixed |
 | [K16](K16-python.md) | What a Python version does not cover | open |
 | [K17](K17.md) | A clock that is under seven days ahead is believed | open |
 | [K18](K18.md) | `--accept-replay-through` changes final replies | partly fixed |
@@ -312,9 +321,10 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | partly fixed |
 | [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | open |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
-| [K47](K47.md) | A very slow conversion, or a huge note of an index | open |
+| [K47](K47.md) | A very slow conversion, or a huge note of an index | fixed |
 | [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | fixed |
 | [K49](K49.md) | Quick kills start screening | partly fixed |
+| [K53](K53.md) | A read whose keys keep changing starves beside heavy writes | partly fixed |
 | [K54](K54.md) | The Python client slowed a function's calls behind 20,000 stuck ones | partly fixed |
 | [K55](K55.md) | A purge waits while standbys keep being loaded | fixed |
 | [K56](K56.md) | Two stalls made a function look slow | partly fixed |

@@ -55,7 +55,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 |---|---|
 | If most clocks jump ahead, IDs expire early. | **Unavoidable.** After a stop, that looks the same as time that has passed. [W9](W9.md) fixed the case of a minority of clocks. |
 | A timer is late if more are due than the cluster can run. | **Unavoidable.** [B3](B3.md), [B4](B4.md) and [B6](B6.md) fixed late timers that did not have this excuse. |
-| A timer is late while its topic is blocked. | A **known issue** ([B20](B20.md)), as is our own limit of 256 topics ([B5](B5.md)). In the end it is **unavoidable**, since the timer could run only by losing its event or by keeping events without a bound. |
+| A timer is late while its topic is blocked, once its worker's reserve is used up. | A **known issue** ([B20](B20.md)), as is our own limit of 256 topics ([B5](B5.md)). In the end it is **unavoidable**, since the timer could run only by losing its event or by keeping events without a bound. |
 | An entity's events have no order across a change of a Kafka topic's number of partitions. | **Removed** by [W24](W24.md). |
 
 ## Purging
