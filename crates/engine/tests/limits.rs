@@ -215,9 +215,10 @@ const BODIES: &[(&str, Body)] = &[
     }),
     ("wander_to_large", |scope, call, count| {
         let result = call(scope, ("root", "wander", count), true)?;
-        // The very next epoch overwrites this one.
-        let large = format!("large-{}", 2 * (scope.now() + 1) % 16);
-        call(scope, (&large, "count", 0), true)?;
+        for n in 0..4 {
+            let large = format!("large-{}", (scope.now() % 13 + 4 * n) % 16);
+            call(scope, (&large, "count", 0), true)?;
+        }
         Ok(String::from_utf8_lossy(&result).into())
     }),
     ("copy", |scope, call, length| {

@@ -1542,7 +1542,12 @@ fn an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result() {
         ("long stored value", format!("{:5000}", "ada")),
         ("both long", "a".repeat(500)),
     ];
-    let (edited, mut accepted) = (|| converting!(|it| format!("{}@x", it.trim())), Vec::new());
+    // No sample shows this edit, so only the index can.
+    let edited = || {
+        converting!(|it| it.trim().to_owned()
+            + if it.trim_matches(['a', 'd', ' ']).is_empty() { "@x" } else { "" })
+    };
+    let mut accepted = Vec::new();
     for (case, email) in cases {
         let mut cluster = Cluster::new(version!(Fan() { email: String }), &format!("{email:?}"));
         cluster.upgrade(converting!(|it| it.trim().into()));
@@ -1553,7 +1558,7 @@ fn an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result() {
             cluster.engines.run(&input);
         }
         cluster.save();
-        cluster.change_on_purpose(|| converting!(|it| it.trim_end().into()));
+        cluster.upgrade(converting!(|it| it.trim_end().trim_start().into()));
         let Err(error) = cluster.try_upgrade(edited()) else {
             accepted.push(case);
             continue;

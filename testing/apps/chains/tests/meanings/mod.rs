@@ -6,7 +6,7 @@ const CHANGES: &str = "would change its meaning";
 
 impl Cluster {
     /// Follows the advice of the refusal.
-    pub(super) fn change_on_purpose(&mut self, next: impl Fn() -> Application) -> &mut Self {
+    fn change_on_purpose(&mut self, next: impl Fn() -> Application) -> &mut Self {
         let advice = self.try_upgrade(next()).unwrap_err();
         let declaration = advice.split('"').find(|it| it.starts_with("meaning-")).expect(&advice);
         self.upgrade(next().same_types_as(declaration))
