@@ -938,14 +938,14 @@ fn a_purge_erases_dropped_data_and_ends_the_way_back() {
 
 #[test]
 fn a_purge_erases_the_keys_of_a_dropped_type_that_an_earlier_purge_has_marked() {
-    let mut cluster = Cluster::new(version!(Purse() { home: String }), r#""secret""#);
+    let first = || version!(Purse() { home: String });
+    let mut cluster = Cluster::new(first(), r#""secret""#);
     cluster.upgrade(version!(Purse(dropped = ["home"]) { funds: u64 }));
     cluster.purge();
     cluster.upgrade(version!(Wallet() { funds: u64 }).dropped(["purse"]));
     cluster.erase(cluster.leftovers());
     assert!(!cluster.holds("ada") && cluster.leftovers().is_empty());
-    cluster
-        .refuse(version!(Purse() { home: String }), "a purge has erased its dropped field `home`");
+    cluster.refuse(first(), "a purge has erased its dropped field `home`");
 }
 
 #[test]
