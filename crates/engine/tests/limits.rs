@@ -599,7 +599,7 @@ fn a_read_whose_keys_keep_changing_finishes_too() {
 #[test]
 #[should_panic = "no reply"]
 fn a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten() {
-    read_beside_large_writes("wander_to_large").expect("no reply");
+    assert_eq!(read_beside_large_writes("wander_to_large").as_deref(), Some("60"), "no reply");
 }
 
 #[test]

@@ -393,9 +393,18 @@ mod tests {
         with_standbys(async |world| {
             add_trouble(world, NetworkFault::StuckStore);
             add_trouble(world, NetworkFault::NoFeed);
-            world.sleep_random(1000..1100).await;
-            world.kill_worker(1, true);
-            assert!(await_swap(world, WORKERS - 1).await, "they were not behind");
+            // The usual clients may write to none of that worker's partitions in this second.
+            let request = |n| crate::checker::ClientRequest {
+                id: format!("behind-{n}"),
+                call: Some(world.application.random_call(&mut world.rng.borrow_mut())),
+            };
+            let failure = async {
+                world.sleep_random(1000..1100).await;
+                world.kill_worker(1, true);
+                assert!(await_swap(world, WORKERS - 1).await, "they were not behind");
+                world.network.borrow_mut().troubles.clear();
+            };
+            join(world.send_until_answered((0..60).map(request).collect()), failure).await;
         });
     }
 
