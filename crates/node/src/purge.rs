@@ -26,7 +26,7 @@ use epochwright_gateway::cursor_offsets;
 use epochwright_log::{Offset, Stream};
 use epochwright_snapshot::{Error, ReplacedObjects, Snapshots, remove_old_versions};
 use futures::future::{FutureExt, try_join_all, try_join3};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::remote::{
     Cluster, ClusterArgs, HeldLease, Pinned, position_line, through_outage, until_available,
@@ -262,6 +262,9 @@ async fn drop_events<'a>(cluster: &Cluster, option: &'a str) -> anyhow::Result<&
     let (topic, cursor) = option.split_once('=').with_context(wrong)?;
     let firsts = until_available(|| cursor_offsets(cursor, topic, &*cluster.log, &cluster.control));
     let firsts = firsts.await?.with_context(wrong)?;
+    // A recovery that is under way will publish events again.
+    let running = timeout(TUNING.remote.outage_timeout, cluster.next_cut(|_| true));
+    cluster.reporting_stalls(running).await.context("the workers do not run")?;
     let dropping = cluster.topic(topic).purge_before(&firsts);
     let dropped = cluster.reporting_stalls(dropping).await;
     let dropped = dropped.with_context(|| format!("cannot drop the events of `{topic}`"))?;
