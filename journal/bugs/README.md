@@ -137,6 +137,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W85](W85.md) | A client's `OrderedDict` arrived sorted by key | fixed |
 | [W83](W83.md) | A stuck action from a backup was called refused | fixed |
 | [W84](W84.md) | An old confirmation vouched for a clock that had jumped since | fixed |
+| [W86](W86.md) | A purged event was served from its repeat | fixed |
+| [W87](W87.md) | A second purge left the keys of a dropped type | fixed |
+| [W88](W88.md) | `upgrade --check` passed on an old checkpoint | fixed |
 
 ## Security
 
@@ -236,6 +239,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H78](H78.md) | `up` could not open a folder that had crashed under another protocol | fixed |
 | [H79](H79.md) | An eviction, and then a lost zone, left commits waiting for the store | fixed |
 | [H80](H80.md) | A loop behind another entity's abort restarted a worker | fixed |
+| [H81](H81.md) | An interrupted `upgrade --dir` stopped the cluster | fixed |
+| [H82](H82.md) | Actions and upgrades stopped after the certificate authority was replaced | fixed |
 
 ## Other broken promises
 
@@ -275,6 +280,10 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B36](B36.md) | UTF-16 without a byte order mark did not get 415 | fixed |
 | [B37](B37.md) | A burst of slow calls ends over 30 s after the last fault | fixed |
 | [B38](B38.md) | A call was interrupted once for each of its guesses | fixed |
+| [B40](B40.md) | An interrupted restore to a relative time could not be run again | fixed |
+| [B42](B42.md) | A restore refused its own record in the log | fixed |
+| [B43](B43.md) | Each upgrade took new ports for its runners | fixed |
+| [B44](B44.md) | A purge asked a drained cluster for its erasures without end | fixed |
 
 ## Shortfalls that the documents admitted
 
