@@ -277,3 +277,14 @@ fn an_aborted_row_stays_aborted_when_it_is_respelled() {
     }
     assert_eq!(balance(&client, "ada"), 20);
 }
+
+#[test]
+fn a_malformed_row_does_not_take_the_id_of_its_twin() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    for _ in 0..2 {
+        let (_, said) =
+            import(dir.path(), "a.csv", b"key,amount\nada,5,\nada,5\n", &format!("{DEPOSITS} a"));
+        assert!(said.contains("1 committed") && said.contains("line 2"), "{said}");
+    }
+    assert_eq!(balance(&Client::of(&cluster, 0), "ada"), 5);
+}

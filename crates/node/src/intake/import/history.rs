@@ -11,7 +11,7 @@ use epochwright_engine::imports;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
-use super::rewritten::{is_fragile, is_numeric};
+use super::rewritten::{Calls, is_numeric};
 use super::row_id::RowId;
 use super::unnoted;
 use crate::intake::OWN_ID;
@@ -27,8 +27,8 @@ pub(super) enum Note {
     Aborted(RowId),
     /// A run has had rows with IDs of their own.
     OwnIds,
-    /// A run may send this ID of a row's own, which a spreadsheet may [rewrite](super::rewritten).
-    Fragile(String),
+    /// A run may send this ID of a row's own, which a spreadsheet may [rewrite](super::rewritten), for the call with this hash.
+    Numeric(String, Option<u64>),
 }
 
 impl fmt::Display for Note {
@@ -38,7 +38,8 @@ impl fmt::Display for Note {
             Self::Withdrawn(id) => write!(f, "{id}=withdrawn"),
             Self::Aborted(id) => write!(f, "{id}=aborted"),
             Self::OwnIds => f.write_str("id"),
-            Self::Fragile(id) => write!(f, "id={id}"),
+            Self::Numeric(id, None) => write!(f, "id={}=", id.replace(' ', "_")),
+            Self::Numeric(id, Some(call)) => write!(f, "id={}={call:x}", id.replace(' ', "_")),
         }
     }
 }
@@ -49,7 +50,8 @@ impl Note {
             return (word == "id").then_some(Self::OwnIds);
         };
         if id == "id" {
-            return Some(Self::Fragile(rest.into()));
+            let (id, call) = rest.split_once('=')?;
+            return Some(Self::Numeric(id.replace('_', " "), u64::from_str_radix(call, 16).ok()));
         }
         let id = RowId::parse(id)?;
         Some(match rest {
@@ -70,13 +72,13 @@ pub(super) struct History {
     pub(super) listed: Vec<RowId>,
     aborted: HashSet<RowId>,
     pub(super) has_own_ids: bool,
-    pub(super) fragile_ids: HashSet<String>,
+    pub(super) numeric_ids: Calls,
 }
 
 impl History {
     pub(super) fn new(client: Client, job: String) -> Self {
-        let (noted, listed, aborted, fragile_ids) = Default::default();
-        Self { client, job, pages: 0, noted, listed, aborted, has_own_ids: false, fragile_ids }
+        let (noted, listed, aborted, numeric_ids) = Default::default();
+        Self { client, job, pages: 0, noted, listed, aborted, has_own_ids: false, numeric_ids }
     }
 
     /// Reads the notes that are new.
@@ -101,8 +103,8 @@ impl History {
         let ids = unnoted::stored_ids(dir, &format!("{}:", self.job)).await?;
         self.listed = ids.iter().filter_map(|it| RowId::parse(it)).collect();
         let own = || ids.iter().filter_map(|it| it.strip_prefix(OWN_ID));
-        let fragile = own().filter(|it| is_numeric(it) && is_fragile(it));
-        let mut notes = Vec::from_iter(fragile.map(|it| Note::Fragile(it.into())));
+        let numeric = own().filter(|it| is_numeric(it));
+        let mut notes = Vec::from_iter(numeric.map(|it| Note::Numeric(it.into(), None)));
         notes.extend((own().next().is_some() && self.listed.is_empty()).then_some(Note::OwnIds));
         self.insist_on(&notes).await
     }
@@ -114,7 +116,7 @@ impl History {
                 Note::Withdrawn(id) => drop(self.noted.insert(id, None)),
                 Note::Aborted(id) => drop(self.aborted.insert(id)),
                 Note::OwnIds => self.has_own_ids = true,
-                Note::Fragile(id) => drop(self.fragile_ids.insert(id)),
+                Note::Numeric(id, call) => drop(self.numeric_ids.insert(id, call)),
             }
         }
         self.pages += 1;

@@ -31,7 +31,7 @@ pub(super) struct Entry {
     pub(super) hash: Hash,
     spelling: u64,
     /// A flawed row only keeps an ID under which it has run.
-    may_start: bool,
+    pub(super) may_start: bool,
     pub(super) number: Option<u32>,
 }
 
@@ -54,13 +54,17 @@ impl Plan {
 
     /// Returns nothing if the notes have changed meanwhile.
     async fn attempt(history: &mut History, source: &Source) -> anyhow::Result<Option<Self>> {
-        let (mut rows, has_own_ids, numeric_ids) = entries(source)?;
-        let suspects = rewritten::suspects(history, &numeric_ids).await?;
+        let (mut rows, has_own_ids, short_ids) = entries(source)?;
+        let mut suspects = rewritten::suspects(&short_ids, &history.numeric_ids);
+        let answered = history.used_own(suspects.keys().cloned()).await?;
+        suspects.retain(|id, _| !answered.contains(id));
         let absent = number_from_notes(history, &mut rows).await?;
         let mut unclaimed = unnoted::used_ids(history, &rows).await?;
         unclaimed.extend(history.listed.iter().filter(|it| !history.noted.contains_key(it)));
         unclaimed.extend(history.close_withdrawn().await?);
-        unnoted::adopt(history, source, &mut unclaimed, &mut rows).await?;
+        for may_start in [true, false] {
+            unnoted::adopt(history, source, &mut unclaimed, &mut rows, may_start).await?;
+        }
         let mut notes = Vec::from_iter(rows.iter().filter_map(|row| {
             let id = row.id().filter(|id| history.noted.get(id).is_none_or(Option::is_none))?;
             Some(Note::Given(id, row.spelling))
@@ -101,9 +105,11 @@ impl Plan {
         }
         number_new_rows(history, &mut rows, &mut notes);
         notes.extend((has_own_ids && !history.has_own_ids).then_some(Note::OwnIds));
-        let fragile =
-            numeric_ids.difference(&history.fragile_ids).filter(|it| rewritten::is_fragile(it));
-        notes.extend(fragile.filter(|it| !suspects.contains_key(*it)).cloned().map(Note::Fragile));
+        let is_new =
+            |id: &String| !history.numeric_ids.contains_key(id) && !suspects.contains_key(id);
+        let numeric =
+            short_ids.into_iter().filter(|(id, _)| rewritten::is_numeric(id) && is_new(id));
+        notes.extend(numeric.map(|(id, call)| Note::Numeric(id, call)));
         Ok(history.note(&notes).await?.then(|| Self {
             rows: rows.into_iter(),
             halt,
@@ -132,9 +138,9 @@ impl Plan {
     }
 }
 
-/// Also returns whether any row has an ID of its own, and those that are numeric.
-fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool, HashSet<String>)> {
-    let mut numeric_ids = HashSet::new();
+/// Also returns whether any row has an ID of its own, and those that may be numbers or dates.
+fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool, rewritten::Calls)> {
+    let mut short_ids = HashMap::new();
     let (mut rows, mut entries, mut has_own_ids) = (source.rows()?, Vec::new(), false);
     while let Some(draft) = rows.next_draft()? {
         has_own_ids |= draft.id.is_some();
@@ -142,9 +148,11 @@ fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool, HashSet<String>
             let (hash, spelling) = (row_id::hash(&draft), row_id::spelling(&draft));
             entries.push(Entry { hash, spelling, may_start: draft.flaw.is_none(), number: None });
         }
-        numeric_ids.extend(draft.id.filter(|it| rewritten::is_numeric(it)));
+        if let Some(id) = draft.id.as_ref().filter(|it| it.len() <= rewritten::MAX_BYTES) {
+            short_ids.insert(id.clone(), Some(u128::from_le_bytes(row_id::hash(&draft)) as u64));
+        }
     }
-    Ok((entries, has_own_ids, numeric_ids))
+    Ok((entries, has_own_ids, short_ids))
 }
 
 /// Returns the IDs that were given to rows which the file no longer has.
@@ -162,9 +170,15 @@ async fn number_from_notes(history: &History, rows: &mut [Entry]) -> anyhow::Res
     for ids in given.values_mut() {
         ids.sort_unstable_by_key(|id| (committed.contains(id), Reverse(id.number)));
     }
-    for row in rows {
+    for row in rows.iter_mut().filter(|it| it.may_start) {
         row.number =
             given.get_mut(&(row.hash, row.spelling)).and_then(Vec::pop).map(|it| it.number);
+    }
+    // A flawed row gets only what its well-formed equals have left, and only an ID that is used.
+    for row in rows.iter_mut().filter(|it| !it.may_start) {
+        let Some(ids) = given.get_mut(&(row.hash, row.spelling)) else { continue };
+        let used = history.used(ids.last().copied()).await?;
+        row.number = ids.pop_if(|it| used.contains(it)).map(|it| it.number);
     }
     Ok(given.into_values().flatten().collect())
 }
@@ -182,6 +196,7 @@ async fn missing(
     for row in rows.iter_mut().rev().filter(|it| it.number.is_none() && hashes.contains(&it.hash)) {
         alike.entry(row.hash).or_default().push(row);
     }
+    alike.values_mut().for_each(|rows| rows.sort_by_key(|it| it.may_start));
     let mut committed = history.committed(unclaimed.iter().copied().collect());
     while let Some(id) = committed.try_next().await? {
         let Some(row) = alike.get_mut(&id.hash).and_then(Vec::pop) else { return Ok(Some(id)) };
@@ -201,7 +216,7 @@ async fn missing(
 fn number_new_rows(history: &History, rows: &mut [Entry], notes: &mut Vec<Note>) {
     let taken = HashSet::<RowId>::from_iter(notes.iter().filter_map(|note| match note {
         Note::Given(id, _) | Note::Withdrawn(id) => Some(*id),
-        Note::Aborted(_) | Note::OwnIds | Note::Fragile(_) => None,
+        Note::Aborted(_) | Note::OwnIds | Note::Numeric(..) => None,
     }));
     let mut last = HashMap::<Hash, u32>::new();
     for row in rows.iter_mut().filter(|it| it.number.is_none() && it.may_start) {

@@ -66,6 +66,7 @@ pub(super) async fn adopt(
     source: &Source,
     used: &mut HashSet<RowId>,
     entries: &mut [Entry],
+    may_start: bool,
 ) -> anyhow::Result<()> {
     let mut unclaimed = HashMap::<Hash, Vec<RowId>>::new();
     used.drain().for_each(|id| unclaimed.entry(id.hash).or_default().push(id));
@@ -77,7 +78,7 @@ pub(super) async fn adopt(
             && let Some(draft) = rows.next_draft()?
         {
             let entry = draft.id.is_none().then(|| entries.next()).flatten();
-            if let Some(entry) = entry.filter(|it| it.number.is_none())
+            if let Some(entry) = entry.filter(|it| it.number.is_none() && it.may_start == may_start)
                 && unclaimed.contains_key(&entry.hash)
             {
                 bytes += draft.key.len() + draft.arguments.get().len();
