@@ -211,14 +211,18 @@ const BODIES: &[(&str, Body)] = &[
             // Each result differs from the last, so that no guess leads to the right key.
             Ok::<_, Stop>(sum + call(scope, (&format!("{key} {sum}"), "text", 1 + n), true)?.len())
         };
-        keys.iter().enumerate().try_fold(0, next).map(|sum| (2 * sum / (count + 1)).to_string())
+        keys.iter()
+            .enumerate()
+            .try_fold(0, next)
+            .map(|sum| sum.abs_diff(count * (count - 1) / 2).to_string())
     }),
     ("wander_to_large", |scope, call, count| {
         let result = call(scope, ("root", "wander", count), true)?;
-        // No run on guesses comes to these.
+        // No run on guesses comes to these, which the next epochs overwrite. Each attempt has others.
         for n in (0..4).filter(|_| *result == *count.to_string().as_bytes()) {
-            let large = format!("large-{}", (scope.now() % 13 + 4 * n) % 16);
-            call(scope, (&large, "count", 0), true)?;
+            let first = 2 * (scope.now() + 1) + scope.now() / 24 % 2 * 4;
+            let large = format!("large-{}", (first + n) % 16);
+            call(scope, (&large, "front", 0), true)?;
         }
         Ok(String::from_utf8_lossy(&result).into())
     }),
