@@ -108,9 +108,8 @@ pub(crate) struct ReplicaTuning {
     pub(crate) catch_up_timeout: Duration,
     /// Bounds the wait until every running replica has emptied its journal.
     pub(crate) erasure_timeout: Duration,
-    /// How long a process at a former address waits for its seat's holder. It outlasts a restart.
-    pub(crate) return_delay: Duration,
-    /// With less free space, the log takes no events. It has room for copying two segments of the journal.
+    /// With less free space, the log takes no events. With half of it, it takes no input,
+    /// and can still copy a segment of the journal.
     pub(crate) reserve_bytes: u64,
     /// The pace at which a replica checks its files: 100 GB in under two hours.
     pub(crate) scrub_bytes_per_second: f64,
@@ -229,7 +228,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_merged_requests: 64,
         catch_up_timeout: Duration::from_secs(30),
         erasure_timeout: Duration::from_secs(30),
-        return_delay: Duration::from_secs(20),
         reserve_bytes: 320 << 20,
         scrub_bytes_per_second: 16e6,
         scrub_pause: Duration::from_secs(15),

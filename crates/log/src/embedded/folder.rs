@@ -7,6 +7,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use nix::errno::Errno;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -227,6 +228,13 @@ pub(super) fn load<T: DeserializeOwned>(path: &LogPath) -> io::Result<T> {
     frame::decode(&mut Bytes::from(contents))
         .and_then(|record| postcard::from_bytes(&record.bytes).ok())
         .ok_or_else(|| damage(path, "its checksum is wrong, or is that of another file or log"))
+}
+
+/// Has the next read of this file come from the disk, which the page cache would hide.
+pub(super) fn uncache(path: &Path) {
+    if let Ok(file) = File::open(path) {
+        posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).ok();
+    }
 }
 
 pub(super) fn load_or_save<T: Serialize + DeserializeOwned>(

@@ -59,7 +59,8 @@ impl Requests {
             }
             (Request::Topics(identity, request), _) => {
                 let service = self.greet(identity, &seen, &mut connection).await?;
-                let Err(error) = self.act_on_topics(service, request, &mut connection).await else {
+                let served = self.act_on_topics(service, request, &mut connection);
+                let Some(Err(error)) = self.alarm.raised.run_until_cancelled(served).await else {
                     return Ok(());
                 };
                 connection.1.answer::<()>(Err(error)).await
@@ -132,7 +133,7 @@ impl Requests {
             if service.starts().end_after(run, stream).is_some_and(|end| end < seen) {
                 // A deposed leader lacks records too.
                 service.confirm().await?;
-                self.alarm.raise(stream, seen);
+                self.alarm.raise(Some((stream, seen)));
             }
         }
         if self.alarm.raised.is_cancelled() { Err(self.alarm.error()) } else { Ok(service) }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::folder::{damage, sync_parent};
+use super::folder::{damage, read_failure, sync_parent, uncache};
 use super::frame;
 use super::log_path::LogPath;
 use crate::attachment::bare_copy;
@@ -151,6 +151,7 @@ impl Segment {
     /// and their bytes.
     pub(super) fn verify(folder: &LogPath, base: Offset) -> io::Result<(Offset, usize)> {
         let path = Segment::path(folder, base);
+        uncache(&path);
         let mut contents = fs::read(&path)?;
         path.toggle_binding(&mut contents);
         let (length, mut rest) = (contents.len(), Bytes::from(contents));
@@ -159,6 +160,18 @@ impl Segment {
             |&offset: &Offset| frame::decode(&mut rest).is_some_and(|it| it.offset == offset);
         let count = if has_header { (base..).take_while(is_next).count() } else { 0 };
         Ok((base + count as u64, length - rest.len()))
+    }
+
+    /// Checks the header on the disk. The next reads of the records come from there too.
+    pub(super) fn verify_header(folder: &LogPath, base: Offset) -> io::Result<()> {
+        let (path, mut header) = (Segment::path(folder, base), vec![0; frame::HEADER_BYTES]);
+        uncache(&path);
+        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut header, 0));
+        read.map_err(|error| read_failure(&path, error))?;
+        path.toggle_binding(&mut header);
+        frame::decode(&mut header.into())
+            .map(drop)
+            .ok_or_else(|| damage(&path, "its header is bad"))
     }
 
     /// Makes a segment of its records from `first` on, if it has any. A restart prefers that one.

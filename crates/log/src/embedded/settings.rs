@@ -24,6 +24,9 @@ pub struct ServerArgs {
     /// This replica's place in --replicas, from 0 [default: that of --listen]
     #[arg(long, value_name = "N", requires = "replicas", value_parser = clap::value_parser!(u8).range(..REPLICAS as i64))]
     replica: Option<u8>,
+    /// The address of the replica that this one replaces; needed only if this address had that place before
+    #[arg(long, value_name = "HOST:PORT", requires = "replicas")]
+    replaces: Option<String>,
     /// How many shards a new log's input gets; an existing log keeps its own
     #[arg(long, default_value_t = DEFAULT_SHARDS, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: u16,
@@ -48,6 +51,7 @@ pub(super) struct Settings {
 pub(super) struct Replication {
     pub(super) number: usize,
     pub(super) addresses: [String; REPLICAS],
+    pub(super) replaces: Option<String>,
 }
 
 impl Settings {
@@ -90,6 +94,6 @@ impl ServerArgs {
                 self.listen
             )
         })?;
-        Ok(Replication { number, addresses })
+        Ok(Replication { number, addresses, replaces: self.replaces.clone() })
     }
 }

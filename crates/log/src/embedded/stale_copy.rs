@@ -111,18 +111,19 @@ impl StaleCopyAlarm {
         Ok(alarm)
     }
 
-    pub(super) fn raise(&self, stream: Stream, seen: Offset) {
+    /// `lost` is a stream and how far it was seen, unless another replica has found the loss.
+    pub(super) fn raise(&self, lost: Option<(Stream, Offset)>) {
         if !self.raised.is_cancelled() {
             self.raised.cancel();
-            let saved = save(&self.file, &(stream, seen));
-            tracing::error!(%stream, seen, ?saved, "{}", self.error());
+            let saved = save(&self.file, &lost);
+            tracing::error!(?lost, ?saved, "{}", self.error());
         }
     }
 
     pub(super) fn error(&self) -> LogError {
         LogError::Corrupt(format!(
             "its folder is an old copy that lacks acknowledged records; put the newer one back, or \
-             stop every node and delete {} to go on without them",
+             stop every node and delete {} to go on without them (on each replica that has it)",
             self.file.display()
         ))
     }

@@ -10,6 +10,7 @@
 // write-cache: a pwrite to a file that has contents takes effect only with the file's next sync, so
 //              that a kill loses what a power cut would.
 // hung-sync:   fdatasync waits.
+// bad-sectors: a topic's segment that is dropped from the page cache turns out to have lost its records.
 // refusing:    each new connection to this machine is closed. Its own connections work.
 // cut-off:     nothing can be sent.
 // no-clients:  something can be sent only to machines that have this library.
@@ -148,6 +149,16 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
         return hold(file, bytes, length, offset), length;
     }
     return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+
+int posix_fadvise(int file, off_t offset, off_t length, int advice) {
+    char link[32], path[512] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (advice == POSIX_FADV_DONTNEED && has("bad-sectors") && readlink(link, path, sizeof path - 1) > 0 &&
+        strstr(path, "/topics/") && strstr(path, ".segment") && truncate(path, 17)) {
+        return errno;
+    }
+    return syscall(SYS_fadvise64, file, offset, length, advice) ? errno : 0;
 }
 
 int accept4(int listener, __SOCKADDR_ARG address, socklen_t *length, int flags) {

@@ -215,6 +215,21 @@ async fn a_follower_mends_a_record_that_nobody_reads() {
 }
 
 #[tokio::test]
+async fn a_follower_finds_damage_that_the_page_cache_hides() {
+    let replicas = Replicas::start().await;
+    let log = replicas.client().await;
+    publish(&*log.topics(), "a", &[event("a sold seat")]).await;
+    eventually("a copy", async || log.confirm_deletion().await.is_ok()).await;
+    let follower = replicas.await_health().await[1];
+    let nonce = || fs::read(replicas.folder(follower).join("nonce")).ok();
+    let before = nonce();
+    replicas.set(follower, "bad-sectors", true);
+    eventually("a rebuilt folder", async || nonce() != before).await;
+    replicas.set(follower, "bad-sectors", false);
+    replicas.await_health().await;
+}
+
+#[tokio::test]
 async fn a_replica_that_starts_on_a_full_disk_waits_for_space() {
     let mut replicas = Replicas::start().await;
     replicas.kill(0).await;
@@ -228,8 +243,7 @@ async fn a_replica_that_starts_on_a_full_disk_waits_for_space() {
     replicas.await_health().await;
 }
 
-#[tokio::test]
-async fn a_replica_that_knows_of_a_lost_commit_stops_the_log_and_keeps_its_copy() {
+async fn stop_for_a_lost_commit() -> (Replicas, [usize; 3], u64) {
     let mut replicas = Replicas::start().await;
     let [keeper, restored, lagging] = replicas.await_health().await;
     let (folder, old) = (replicas.folder(restored), tempfile::tempdir().unwrap());
@@ -257,6 +271,33 @@ async fn a_replica_that_knows_of_a_lost_commit_stops_the_log_and_keeps_its_copy(
     let is_refused =
         async || matches!(log.bounds(Stream::Control).await, Err(LogError::Corrupt(_)));
     eventually("a refusal", is_refused).await;
+    (replicas, [keeper, restored, lagging], offset)
+}
+
+#[tokio::test]
+async fn a_log_that_has_lost_a_commit_stays_stopped_until_each_alarm_is_deleted() {
+    let (mut replicas, [keeper, restored, lagging], _) = stop_for_a_lost_commit().await;
+    let alarms = [restored, lagging].map(|it| replicas.folder(it).join("rolled-back"));
+    eventually("both alarms", async || alarms.iter().all(|it| it.exists())).await;
+    for number in 0..3 {
+        replicas.kill(number).await;
+    }
+    [restored, lagging].into_iter().for_each(|number| replicas.run(number));
+    replicas.assert_no_leader().await;
+
+    for (number, alarm) in [restored, lagging].into_iter().zip(&alarms) {
+        replicas.kill(number).await;
+        fs::remove_file(alarm).unwrap();
+    }
+    fs::remove_dir_all(replicas.folder(keeper)).unwrap();
+    (0..3).for_each(|number| replicas.run(number));
+    replicas.await_health().await;
+    append(&replicas, Stream::Control, "a later record").await;
+}
+
+#[tokio::test]
+async fn a_replica_that_knows_of_a_lost_commit_stops_the_log_and_keeps_its_copy() {
+    let (mut replicas, [keeper, restored, lagging], offset) = stop_for_a_lost_commit().await;
     for number in 0..3 {
         replicas.kill(number).await;
     }

@@ -127,7 +127,39 @@ async fn a_restarted_replica_does_not_load_its_whole_journal() {
     replicas.run(follower);
     eventually("a trim", async || log.trim(Stream::Shard(0), 56).await.is_ok()).await;
     eventually("its effect", async || log.confirm_deletion().await.is_ok()).await;
-    let pid = pid(replicas.servers[follower].as_ref().unwrap());
+    assert_modest_peak(&replicas, follower);
+}
+
+#[tokio::test]
+async fn a_follower_that_lags_or_has_lost_its_note_stays_within_its_memory() {
+    let mut replicas = Replicas::start().await;
+    let ([_, follower, _], largest) = (replicas.await_health().await, noise(MAX_RECORD_BYTES));
+    replicas.kill(follower).await;
+    for _ in 0..56 {
+        append(&replicas, Stream::Shard(0), largest.clone()).await;
+    }
+    replicas.set(follower, "slow-sync", true);
+    replicas.run(follower);
+    let log = replicas.client().await;
+    let has_all = async || {
+        let statuses = log.replicas();
+        let own = &statuses[follower];
+        own.entries > 56 && own.unsynced_bytes == 0
+    };
+    eventually("it to catch up", has_all).await;
+    assert_modest_peak(&replicas, follower);
+
+    replicas.set(follower, "slow-sync", false);
+    replicas.kill(follower).await;
+    fs::remove_file(replicas.folder(follower).join("committed")).unwrap();
+    replicas.run(follower);
+    eventually("a trim", async || log.trim(Stream::Shard(0), 56).await.is_ok()).await;
+    eventually("its effect", async || log.confirm_deletion().await.is_ok()).await;
+    assert_modest_peak(&replicas, follower);
+}
+
+fn assert_modest_peak(replicas: &Replicas, number: usize) {
+    let pid = pid(replicas.servers[number].as_ref().unwrap());
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
     assert!(peak.parse::<usize>().unwrap() << 10 < 48 * MAX_RECORD_BYTES, "it took {peak} kB");

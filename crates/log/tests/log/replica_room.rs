@@ -1,8 +1,11 @@
 //! Three replicas on disks of 64 MiB.
 
 use std::fs;
+use std::time::Duration;
 
 use epochwright_log::{LogError, Message, Stream};
+use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::bad_machine::eventually;
 use crate::conformance::noise;
@@ -12,12 +15,7 @@ use crate::topics::{message, publish};
 
 #[tokio::test]
 async fn a_log_that_has_filled_its_disks_trims_them_free() {
-    let mut replicas = Replicas::stopped();
-    for number in 0..3 {
-        replicas.set(number, "small-disk", true);
-        replicas.run(number);
-    }
-    replicas.await_health().await;
+    let replicas = on_small_disks().await;
     let (log, record) = (replicas.client().await, noise(1 << 20));
     let is_full =
         |outcome: Result<_, LogError>| outcome.is_err_and(|it| it.to_string().contains("full"));
@@ -53,4 +51,49 @@ async fn a_damaged_replica_needs_no_room_for_two_copies() {
     fs::write(replicas.folder(0).join("summary"), "rubbish").unwrap();
     replicas.run(0);
     replicas.await_health().await;
+}
+
+async fn on_small_disks() -> Replicas {
+    let mut replicas = Replicas::stopped();
+    for number in 0..3 {
+        replicas.set(number, "small-disk", true);
+        replicas.run(number);
+    }
+    replicas.await_health().await;
+    replicas
+}
+
+/// Trims both streams, and shows that their space is free again.
+async fn trim_and_go_on(replicas: &Replicas) {
+    let log = replicas.client().await;
+    append(replicas, Stream::Control, "a checkpoint's cut").await;
+    for stream in [Stream::Shard(0), Stream::Control] {
+        let trim = async || log.trim(stream, log.bounds(stream).await?.end).await;
+        eventually("a trim", async || trim().await.is_ok()).await;
+    }
+    for _ in 0..8 {
+        append(replicas, Stream::Shard(0), noise(1 << 20)).await;
+    }
+}
+
+/// In an outage of the store, cuts carry the outputs, and nothing trims them.
+#[tokio::test]
+async fn cuts_that_fill_most_of_the_disks_are_not_copied_into_the_rest() {
+    let replicas = on_small_disks().await;
+    let log = replicas.client().await;
+    join_all((0..44).map(|_| log.append(Stream::Control, noise(1 << 20)))).await;
+    sleep(Duration::from_secs(4)).await;
+    trim_and_go_on(&replicas).await;
+}
+
+#[tokio::test]
+async fn a_journal_with_more_events_than_there_is_room_to_copy_is_freed() {
+    let replicas = on_small_disks().await;
+    let log = replicas.client().await;
+    let (topics, record) = (log.topics(), noise(1 << 20));
+    let event = [Message { value: record.clone(), ..message(0, 1) }];
+    join_all((0..22).map(|_| topics.publish("a", &event))).await;
+    join_all((0..24).map(|_| log.append(Stream::Control, record.clone()))).await;
+    sleep(Duration::from_secs(4)).await;
+    trim_and_go_on(&replicas).await;
 }

@@ -143,7 +143,27 @@ async fn a_replacement_may_have_a_former_address() {
     let mut replicas = Replicas::start().await;
     let former = replace_the_last(&mut replicas).await;
     replicas.lose_disk(2).await;
-    replicas.addresses = former;
-    replicas.run(2);
+    let [.., holder] = std::mem::replace(&mut replicas.addresses, former);
+    replicas.run_with(2, &["--replaces", &holder]);
     replicas.await_health().await;
+}
+
+/// Both peers that saw the replacement have lost their disks since.
+#[tokio::test]
+async fn a_replaced_replica_stays_out_however_long_its_replacement_is_away() {
+    let mut replicas = Replicas::start().await;
+    let former = replace_the_last(&mut replicas).await;
+    let offset = append(&replicas, Stream::Control, "a sold seat").await;
+    for number in 0..2 {
+        replicas.lose_disk(number).await;
+        replicas.run(number);
+        replicas.await_health().await;
+    }
+    replicas.kill(2).await;
+    let _old = Replicas::spawn(&former[2], &former, 2, &replicas.spare_folder());
+    sleep(Duration::from_secs(5)).await;
+    assert!(files_with(&replicas.spare_folder(), b"a sold seat").is_empty());
+    replicas.kill(0).await;
+    replicas.run(2);
+    assert_sold(&replicas, offset).await;
 }

@@ -70,9 +70,13 @@ impl Replicas {
     }
 
     pub(crate) fn run(&mut self, number: usize) {
+        self.run_with(number, &[]);
+    }
+
+    pub(crate) fn run_with(&mut self, number: usize, options: &[&str]) {
         let mut server = freezable(env!("CARGO_BIN_EXE_embedded-log"));
         server.args(["--listen", &self.addresses[number], "--replicas", &self.addresses.join(",")]);
-        server.arg("--dir").arg(self.folder(number));
+        server.arg("--dir").arg(self.folder(number)).args(options);
         server.env("LD_PRELOAD", self.dir.path().join("faults.so"));
         server.env("FAULTS", self.machine(number));
         self.servers[number] = Some(server.kill_on_drop(true).spawn().unwrap());

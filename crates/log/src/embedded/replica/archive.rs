@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine, Snapshot, SnapshotMeta};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use openraft::{LogIdOptionExt, RaftLogReader, RaftSnapshotBuilder};
+use openraft::{LogIdOptionExt, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -22,13 +22,12 @@ use super::health::Health;
 use super::journal::Journal;
 use super::ledger::{Ledger, Summary};
 use super::room::Room;
-use crate::LogError;
-use crate::Stream::Control;
 use crate::embedded::folder;
 use crate::embedded::service::Channel;
 use crate::embedded::store::Store;
 use crate::embedded::wire::Bounds;
 use crate::tuning::TUNING;
+use crate::{LogError, Offset};
 
 pub(super) struct Archive {
     pub(super) store: Arc<Store>,
@@ -66,17 +65,32 @@ impl Archive {
         ))
     }
 
-    /// Applies trims to the channels' files, and empties the journal's segments that are due.
-    /// Returns whether there is a new snapshot, after which Raft purges them.
-    pub(super) async fn tidy(&self) -> Result<bool, LogError> {
+    /// Applies trims to the channels' files, and empties the journal's segments that are due. On a disk
+    /// that is short of space it empties only one, whose deletion makes room for the next.
+    pub(super) async fn tidy(&self) -> Result<(), LogError> {
         let _turn = self.turn.lock().await;
-        let mut last = self.saved.lock().summary.head.applied;
-        if let Some(end) = self.due().filter(|&end| end > last.next_index()) {
-            let entries = self.journal.clone().try_get_log_entries(end - 1..end).await;
-            last = last.max(entries.map_err(LogError::unavailable)?.pop().map(|it| it.log_id));
+        // These come first, so that the erasure covers every trim before their ends.
+        let (settled, due) = (self.saved.lock().summary.head.applied, self.due());
+        // An erasure can need space too, which only the rest may be able to free.
+        let erased = self.erase_trimmed().await;
+        if let Err(damage @ LogError::Corrupt(_)) = erased {
+            return Err(damage);
         }
-        self.settle(last).await?;
-        Ok(!self.saved.lock().is_known_to_raft)
+        self.settle(settled).await?;
+        for end in due.into_iter().filter(|&end| end > settled.next_index()) {
+            let entries = self.journal.batch(end - 1..end).await;
+            let Some(last) = entries.map_err(LogError::unavailable)?.pop() else { break };
+            self.settle(Some(last.log_id)).await?;
+            if Room::of(&self.store.folder).await.is_short() {
+                break;
+            }
+        }
+        erased
+    }
+
+    /// Whether there is a new snapshot, after which Raft purges the segments that it covers.
+    pub(super) fn has_new_snapshot(&self) -> bool {
+        !self.saved.lock().is_known_to_raft
     }
 
     /// Applies the entries that are known to be committed, a batch at a time. Raft would read all at once.
@@ -103,8 +117,8 @@ impl Archive {
         }
     }
 
-    /// The end of the segments that should leave the journal now.
-    fn due(&self) -> Option<Index> {
+    /// The ends of the segments that should leave the journal now.
+    fn due(&self) -> Vec<Index> {
         let (segments, ledger) = (self.journal.closed_segments(), self.ledger.lock());
         let due = segments.iter().zip((0..segments.len()).rev()).take_while(|&(entries, newer)| {
             let is_cheap =
@@ -114,22 +128,43 @@ impl Archive {
                     || newer >= *TUNING.replica.closed_segments.end()
                     || newer >= *TUNING.replica.closed_segments.start() && is_cheap())
         });
-        due.last().map(|(entries, _)| entries.end)
+        due.map(|(entries, _)| entries.end).collect()
     }
 
-    /// Makes the journal unnecessary up to the entry `last`.
+    /// It goes on after a failure, since any channel's trim may free the space that another one needs.
+    async fn erase_trimmed(&self) -> Result<(), LogError> {
+        let starts = Vec::from_iter(
+            self.ledger.lock().channels.iter().map(|(it, kept)| (it.clone(), kept.bounds.start)),
+        );
+        let mut erased = Ok(());
+        for (channel, start) in starts {
+            let stored = self.store.bounds(&channel).await?.unwrap_or_default();
+            erased = erased.and(self.store.erase_before(&channel, start.min(stored.end)).await);
+        }
+        erased
+    }
+
+    /// Makes the journal unnecessary up to the entry `last`. Half a copy would only take space, so it begins
+    /// none that does not fit.
     async fn settle(&self, last: Option<LogId>) -> Result<(), LogError> {
         let summary = self.ledger.lock().summary(last);
-        // Any channel's trim may free the space that another one needs.
-        let mut erased = Ok(());
-        for (channel, bounds) in &summary.channels {
-            let stored = self.store.bounds(channel).await?.unwrap_or_default();
-            let outcome = self.store.erase_before(channel, bounds.start.min(stored.end)).await;
-            erased = erased.and(outcome);
+        let (mut copies, mut topics, mut streams) = (Vec::new(), 0, 0);
+        for (channel, wanted) in &summary.channels {
+            let next = wanted.start.max(self.store.bounds(channel).await?.unwrap_or_default().end);
+            if next < wanted.end {
+                let bytes = self.ledger.lock().channels[channel].bytes_of(next..wanted.end);
+                match channel {
+                    Channel::Topic(_) => topics += bytes,
+                    Channel::Stream(_) => streams += bytes,
+                }
+                copies.push((channel, wanted, next));
+            }
         }
-        erased?;
-        for (channel, bounds) in &summary.channels {
-            self.settle_channel(channel, bounds).await?;
+        if !copies.is_empty() {
+            Room::of(&self.store.folder).await.check_copy(topics, streams)?;
+        }
+        for (channel, wanted, next) in copies {
+            self.copy(channel, wanted, next).await?;
         }
         let is_news = {
             let saved = &self.saved.lock().summary.head;
@@ -142,9 +177,12 @@ impl Archive {
         Ok(())
     }
 
-    async fn settle_channel(&self, channel: &Channel, wanted: &Bounds) -> Result<(), LogError> {
-        let stored = self.store.bounds(channel).await?.unwrap_or_default();
-        let mut next = wanted.start.max(stored.end);
+    async fn copy(
+        &self,
+        channel: &Channel,
+        wanted: &Bounds,
+        mut next: Offset,
+    ) -> Result<(), LogError> {
         while next < wanted.end {
             let places =
                 self.ledger.lock().channels[channel].batch(next, TUNING.replica.cheap_copy_bytes);
@@ -154,12 +192,6 @@ impl Archive {
             let mut records =
                 self.journal.records(&places, next).await.map_err(LogError::unavailable)?;
             records.retain(|record| record.offset < wanted.end);
-            let bytes = records.iter().map(|record| record.bytes.len() as u64).sum();
-            if *channel != Channel::Stream(Control)
-                && !Room::of(&self.store.folder).await.allows_copy(bytes)
-            {
-                return Err(LogError::unavailable("the disk is nearly full"));
-            }
             next = self.store.copy_in(channel, wanted.start, records).await?;
         }
         Ok(())

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::command::Vote;
 use super::health::Health;
 use super::ledger::Summary;
+use super::room::Room;
 use crate::embedded::frame;
 use crate::embedded::service::{Channel, Form};
 use crate::embedded::store::Store;
@@ -65,7 +66,9 @@ pub(super) async fn fetch(
                     next = wanted.start;
                 }
                 frames => {
-                    let records = frame::decode_all(frames?, next);
+                    let frames = frames?;
+                    Room::of(&store.folder).await.check_fetch(frames.len() as u64)?;
+                    let records = frame::decode_all(frames, next);
                     let records = records.ok_or(LogError::unavailable("a batch was garbled"))?;
                     next = store.copy_in(channel, wanted.start, records).await?;
                 }

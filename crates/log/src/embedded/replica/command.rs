@@ -9,11 +9,12 @@ use openraft::EntryPayload;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use serde::{Deserialize, Serialize};
 
+use crate::attachment::bare_copy;
 use crate::embedded::folder::Identity;
 use crate::embedded::service::Channel;
 use crate::embedded::stale_copy::Run;
 use crate::tuning::TUNING;
-use crate::{LogError, Offset};
+use crate::{LogError, Offset, Stream};
 
 openraft::declare_raft_types!(pub(super) Types: D = Command, R = Outcome, Node = openraft::EmptyNode);
 
@@ -35,6 +36,14 @@ pub(super) enum Command {
     Trim(Channel, Offset),
     /// Every replica deletes its journal up to here, and with it the bytes of trimmed records.
     Erase,
+    /// All that the ledger needs of an append. It exists only in memory.
+    #[serde(skip)]
+    Outline {
+        channel: Channel,
+        records: u64,
+        bytes: usize,
+        bare: Option<Bytes>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +61,17 @@ impl Command {
         bytes + TUNING.embedded.append_overhead_bytes
     }
 
+    /// The same command for the ledger, without the bytes of its records.
+    pub(super) fn outline(self) -> Command {
+        let bytes = self.weight();
+        let Command::Append(channel, records) = self else { return self };
+        let bare = match (&channel, &records[..]) {
+            (Channel::Stream(Stream::Control), [record]) => bare_copy(record),
+            _ => None,
+        };
+        Command::Outline { channel, records: records.len() as u64, bytes, bare }
+    }
+
     pub(super) fn records(&self) -> &[Bytes] {
         match self {
             Command::Append(_, records) => records,
@@ -67,6 +87,13 @@ pub(super) fn command_of(entry: &Entry) -> Option<&Command> {
     }
 }
 
+pub(super) fn outline_of(mut entry: Entry) -> Entry {
+    if let EntryPayload::Normal(command) = entry.payload {
+        entry.payload = EntryPayload::Normal(command.outline());
+    }
+    entry
+}
+
 pub(super) fn weight_of(entry: &Entry) -> usize {
     command_of(entry).map_or(TUNING.embedded.append_overhead_bytes, Command::weight)
 }
@@ -78,6 +105,7 @@ impl fmt::Display for Command {
             Command::Begin { .. } => write!(f, "begin"),
             Command::Append(channel, records) => write!(f, "append {} to {channel}", records.len()),
             Command::Trim(channel, first) => write!(f, "trim {channel} to {first}"),
+            Command::Outline { channel, records, .. } => write!(f, "append {records} to {channel}"),
             Command::Erase => write!(f, "erase"),
         }
     }

@@ -6,16 +6,19 @@
 //! A replica that is restored with its memory passes the [guard](super::guard), and can elect a leader that
 //! lacks committed records. So before a leader sends a follower anything to store, it asks how far that one
 //! has seen the streams. If a later run began with less, the log [stops](crate::embedded::stale_copy), and
-//! the follower keeps its copy.
+//! the follower keeps its copy. Each replica that shares the later history stores that alarm, so that no
+//! election ends it.
 
 use std::convert::Infallible;
 
+use openraft::LogIdOptionExt;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Replica;
 use super::command::LogId;
 use super::ledger::Ledger;
+use super::peers::PeerRequest;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::service::Channel;
 use crate::embedded::stale_copy::Ends;
@@ -29,14 +32,35 @@ pub(super) fn noted(folder: &Folder) -> Option<LogId> {
 }
 
 impl Replica {
+    /// Once the alarm is raised, raises it on each peer but one that has the lost records.
+    pub(super) async fn spread_alarm(&self) -> anyhow::Result<Infallible> {
+        self.alarm.raised.cancelled().await;
+        let tell = async |peer| loop {
+            if let Ok(seen) = self.peers.ask(peer, &PeerRequest::Seen).await
+                && self.archive.ledger.lock().find_loss(&seen).is_none()
+            {
+                self.peers.ask::<()>(peer, &PeerRequest::Alarm).await.ok();
+            }
+            sleep(TUNING.replica.tidy_interval).await;
+        };
+        let [one, other] = self.peers.others();
+        tokio::join!(tell(one), tell(other)).0
+    }
+
     pub(super) async fn note_commits(&self) -> anyhow::Result<Infallible> {
-        let mut noted = None;
+        let mut noted = 0;
         loop {
             sleep(TUNING.replica.heartbeat).await;
+            // A follower may apply an entry before it has written it, and a restart would not find that one.
             let applied = self.archive.ledger.lock().head.applied;
-            if std::mem::replace(&mut noted, applied) != applied {
+            let end = applied.next_index().min(self.archive.journal.synced_end());
+            if end > noted
+                && let Ok(mut entries) = self.archive.journal.batch(end - 1..end).await
+                && let last @ Some(_) = entries.pop().map(|entry| entry.log_id)
+            {
+                noted = end;
                 let folder = self.store().folder.clone();
-                spawn_blocking(move || folder::jot(&folder.file(NOTE), &applied)).await?.ok();
+                spawn_blocking(move || folder::jot(&folder.file(NOTE), &last)).await?.ok();
             }
         }
     }

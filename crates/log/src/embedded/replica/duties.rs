@@ -27,6 +27,7 @@ impl Replica {
                 self.hand_over_when_unfit(raft),
                 self.watch_room(),
                 self.note_commits(),
+                self.spread_alarm(),
                 self.scrub(),
                 self.keep_tidy(raft)
             )
@@ -156,16 +157,16 @@ impl Replica {
         let mut was_failing = false;
         loop {
             let tidied = self.archive.tidy().await.map_err(|error| self.health.absorb(error));
-            match &tidied {
-                Ok(true) => raft.trigger().snapshot().await?,
-                Err(error) if !was_failing => tracing::warn!(%error, "cannot shorten the journal"),
-                _ => {}
+            if let (Err(error), false) = (&tidied, was_failing) {
+                tracing::warn!(%error, "cannot shorten the journal");
             }
             was_failing = tidied.is_err();
-            if !was_failing
-                && let Ok(erased) =
-                    self.archive.journal.delete_purged(self.store().folder.clone()).await
-            {
+            // What has been emptied is deleted also after a failure, which may be for lack of its space.
+            if self.archive.has_new_snapshot() {
+                raft.trigger().snapshot().await?;
+            }
+            let erased = self.archive.journal.delete_purged(self.store().folder.clone()).await;
+            if let (Ok(erased), false) = (erased, was_failing) {
                 self.erased_before.store(erased, Ordering::SeqCst);
             }
             sleep(TUNING.replica.tidy_interval).await;

@@ -36,6 +36,7 @@ impl Replica {
             self.await_admission().await;
             self.peers.update(|seats| seats.renew(self.peers.own))?;
             let admission = self.await_admission().await;
+            self.learn_former_addresses().await;
             if admission.is_rebuilding {
                 tracing::warn!("this replica has no data, and copies the log from the others");
                 rebuild::begin(self.archive.store.folder.root())?;

@@ -16,12 +16,13 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
-use super::command::{Entry, Index, LogId, Types, Vote, command_of, weight_of};
+use super::command::{Entry, Index, LogId, Types, Vote, command_of, outline_of, weight_of};
 use super::commits;
 use super::guard::Promises;
 use super::health::Health;
 use super::journal_writer::{Change, Job, JournalWriter};
 use super::ledger::{Place, Summary};
+use super::room::Room;
 use super::witness::Witness;
 use crate::embedded::folder::{self, Folder, damage};
 use crate::embedded::frame;
@@ -95,6 +96,7 @@ impl Journal {
         let (jobs, queue) = mpsc::unbounded_channel();
         let promises = (vote, last);
         let writer = JournalWriter {
+            segment_bytes: Room::measure(&folder).segment_bytes(),
             folder,
             files,
             promises,
@@ -148,9 +150,19 @@ impl Journal {
         TUNING.replica.max_unsynced_bytes - self.0.room.available_permits()
     }
 
+    /// The index after the last entry that is on the disk.
+    pub(super) fn synced_end(&self) -> Index {
+        self.0.synced.borrow().bounds().end
+    }
+
+    /// The entries of each segment.
+    pub(super) fn segments(&self) -> Vec<Range<Index>> {
+        self.0.synced.borrow().segments()
+    }
+
     /// The entries of each segment but the newest.
     pub(super) fn closed_segments(&self) -> Vec<Range<Index>> {
-        let mut segments = self.0.synced.borrow().segments();
+        let mut segments = self.segments();
         segments.pop();
         segments
     }
@@ -277,6 +289,8 @@ fn read_synced(
 }
 
 impl RaftLogReader<Types> for Journal {
+    /// Raft reads any number of entries at once to apply them, so this gives only their outlines. It sends
+    /// followers those of `limited_get_log_entries`.
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
     where
         R: RangeBounds<Index> + Clone + Debug + Send,
@@ -301,7 +315,7 @@ impl RaftLogReader<Types> for Journal {
                 entries.clear();
             }
             next = last.log_id.index + 1;
-            entries.extend(batch);
+            entries.extend(batch.into_iter().map(outline_of));
         }
     }
 
@@ -353,7 +367,7 @@ impl RaftLogStorage<Types> for Journal {
         let needed = bytes.min(TUNING.replica.max_unsynced_bytes) as u32;
         let permit =
             self.0.room.clone().acquire_many_owned(needed).await.map_err(io::Error::other)?;
-        let synced_end = self.0.synced.borrow().bounds().end;
+        let synced_end = self.synced_end();
         let mut tail = self.0.tail.lock();
         tail.last = entries.last().map(|entry| entry.log_id).or(tail.last);
         tail.recent.extend(entries.iter().cloned());

@@ -14,7 +14,7 @@ use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use super::command::{Command, Entry, LogId, Types, Vote, command_of};
+use super::command::{Command, Entry, LogId, Types, Vote, command_of, weight_of};
 use super::guard::Promises;
 use super::health::Health;
 use super::witness::Witness;
@@ -41,6 +41,7 @@ pub(super) struct JournalWriter {
     pub(super) promises: Promises,
     pub(super) witness: Arc<Mutex<Witness>>,
     pub(super) health: Arc<Health>,
+    pub(super) segment_bytes: u64,
     /// The share of a full segment at which this one ends. It is random, so that the replicas
     /// seldom start a segment at the same time, and the other two hide the pause.
     pub(super) fill: f64,
@@ -76,9 +77,18 @@ impl JournalWriter {
 
     fn append(&mut self, entries: &[Entry]) -> Option<()> {
         // All that precedes an erasure can then be deleted as whole segments.
-        let is_erasure = |entry| matches!(command_of(entry), Some(Command::Erase));
-        for entries in entries.chunk_by(|_, next| !matches!(command_of(next), Some(Command::Erase)))
-        {
+        let is_erasure = |entry: &Entry| matches!(command_of(entry), Some(Command::Erase));
+        // A write takes twice its size in memory, and can make its segment that much too large.
+        let (mut bytes, most) = (0, self.segment_bytes as usize / 8);
+        let share_a_write = |entry: &Entry, next: &Entry| {
+            bytes += weight_of(entry);
+            let shares = !is_erasure(next) && bytes + weight_of(next) <= most;
+            if !shares {
+                bytes = 0;
+            }
+            shares
+        };
+        for entries in entries.chunk_by(share_a_write) {
             if is_erasure(&entries[0]) || self.is_segment_full() {
                 self.persist(|writer| writer.files.roll())?;
                 self.fill = rand::random_range(0.7..1.0);
@@ -97,7 +107,7 @@ impl JournalWriter {
     fn is_segment_full(&self) -> bool {
         let (entries, bytes) = self.files.confirmed().newest_size();
         let tuning = &TUNING.replica;
-        bytes as f64 >= self.fill * tuning.segment_bytes as f64
+        bytes as f64 >= self.fill * self.segment_bytes as f64
             || entries as f64 >= self.fill * tuning.segment_entries as f64
     }
 
@@ -141,6 +151,6 @@ impl JournalWriter {
 }
 
 fn encode(entry: &Entry) -> Bytes {
-    let buffer = Vec::with_capacity(super::command::weight_of(entry));
+    let buffer = Vec::with_capacity(weight_of(entry));
     postcard::to_io(entry, buffer).expect("a vector takes any entry").into()
 }

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::command::{Command, Entry, Index, LogId, Outcome, Types};
-use crate::attachment::bare_copy;
 use crate::embedded::folder::Identity;
 use crate::embedded::service::Channel;
 use crate::embedded::stale_copy::{Run, Start};
@@ -89,17 +88,13 @@ impl Ledger {
     }
 
     fn execute(&mut self, index: Index, command: Command) -> Result<u64, LogError> {
-        let bytes = command.weight();
         match command {
-            Command::Append(channel, records) => {
-                let bare = match (&channel, &records[..]) {
-                    (Channel::Stream(Stream::Control), [record]) => bare_copy(record),
-                    _ => None,
-                };
+            Command::Append(..) => return self.execute(index, command.outline()),
+            Command::Outline { channel, records, bytes, bare } => {
                 let extent = self.channels.entry(channel).or_default();
                 let start = extent.bounds.end;
-                extent.bounds.end += records.len() as u64;
-                if !records.is_empty() {
+                extent.bounds.end += records;
+                if records > 0 {
                     extent.places.push_back(Place {
                         index,
                         offsets: start..extent.bounds.end,
@@ -167,6 +162,13 @@ impl Ledger {
 impl Extent {
     fn places_from(&self, from: Offset) -> impl Iterator<Item = &Place> {
         self.places.range(self.places.partition_point(|place| place.offsets.end <= from)..)
+    }
+
+    /// About how many bytes the journal has of these records.
+    pub(super) fn bytes_of(&self, offsets: Bounds) -> u64 {
+        let places =
+            self.places_from(offsets.start).take_while(|it| it.offsets.start < offsets.end);
+        places.map(|place| place.bytes as u64).sum()
     }
 
     /// The records from `from` on without their attachments, up to the first that has none.

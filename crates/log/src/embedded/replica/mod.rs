@@ -84,7 +84,8 @@ pub(super) struct Replica {
     /// When a client last asked this replica to take over.
     last_wanted: Mutex<Option<Instant>>,
     erased_before: AtomicU64,
-    opened: Instant,
+    /// The holder of its seat that the operator has told it to replace.
+    replaces: Option<String>,
     pub(super) alarm: Arc<StaleCopyAlarm>,
 }
 
@@ -112,7 +113,7 @@ impl Replica {
         let store = Arc::new(Store::open(settings, Kind::Replica)?);
         let health = Arc::<Health>::default();
         let (archive, is_whole) = Archive::open(store, health.clone())?;
-        let Replication { number, addresses } = replication.clone();
+        let Replication { number, addresses, replaces } = replication.clone();
         let (peers, knows_seats) =
             Peers::open(settings.links.clone(), archive.clone(), number, addresses)?;
         Ok(Replica {
@@ -128,7 +129,7 @@ impl Replica {
             last_wanted: Mutex::new(None),
             erased_before: AtomicU64::new(0),
             alarm: StaleCopyAlarm::open(&settings.dir)?.into(),
-            opened: Instant::now(),
+            replaces,
         })
     }
 

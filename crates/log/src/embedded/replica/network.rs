@@ -85,8 +85,8 @@ impl Peer {
             self.network.peers.spare_or_dial(self.number).await.map_err(unreachable)?;
         let seen = within(TUNING.timeout, exchange(&mut connection, &PeerRequest::Seen)).await;
         let loss = self.network.archive.ledger.lock().find_loss(&seen.map_err(unreachable)?);
-        if let Some((stream, seen)) = loss {
-            self.network.alarm.raise(stream, seen);
+        if loss.is_some() {
+            self.network.alarm.raise(loss);
             return Err(unreachable(self.network.alarm.error()));
         }
         within(TUNING.timeout, connection.1.send(&request)).await.map_err(unreachable)?;

@@ -1,14 +1,17 @@
 //! Answers a peer's messages.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteResponse};
+use tokio::sync::watch;
 
 use super::archive::snapshot_of;
 use super::catch_up::{self, Step};
-use super::command::Types;
+use super::command::{Entry, Index, Types, weight_of};
 use super::guard::are_different_logs;
 use super::peers::{Hello, PeerRequest, Refusal};
 use super::room::Room;
@@ -44,6 +47,11 @@ impl Replica {
                 PeerRequest::Seen => {
                     let seen = self.archive.ledger.lock().seen();
                     outgoing.send(&raft.map(|_| seen)?).await?
+                }
+                PeerRequest::Alarm => {
+                    raft?;
+                    self.alarm.raise(None);
+                    outgoing.send(&()).await?
                 }
                 PeerRequest::IsWanted => outgoing.send(&self.is_wanted()).await?,
                 PeerRequest::Canvass(last) => {
@@ -94,10 +102,18 @@ async fn take_appends(
     (mut incoming, mut outgoing): Connection,
 ) -> Result<(), LogError> {
     incoming.double_limit();
-    let requests = stream::unfold(incoming, |mut incoming| async {
-        let request: Option<AppendEntriesRequest<Types>> = incoming.receive().await.ok()?;
-        Some((request?, incoming))
-    });
+    // Raft's queues count requests, whatever their size. So the rest waits in the leader's journal.
+    let (acknowledged, window) = watch::channel(Window::default());
+    let requests = stream::unfold(
+        (incoming, acknowledged.clone(), window),
+        |(mut incoming, received, mut window)| async {
+            window.wait_for(Window::has_room).await.ok()?;
+            let request =
+                incoming.receive::<Option<AppendEntriesRequest<Types>>>().await.ok()??;
+            received.send_modify(|window| window.add(&request.entries));
+            Some((request, (incoming, received, window)))
+        },
+    );
     let requests = requests.inspect(move |request| replica.hear(request.vote));
     let merged = requests.ready_chunks(TUNING.replica.max_merged_requests).map(merge);
     let mut answers = pin!(
@@ -108,9 +124,36 @@ async fn take_appends(
     while let Some(answer) = answers.next().await.and_then(|mut ready| ready.pop()) {
         let answer: StreamAppendResult<Types> =
             answer.map_err(LogError::unavailable)?.map_err(Into::into);
+        if let Ok(last) = &answer {
+            acknowledged.send_modify(|window| window.remove_before(last.next_index()));
+        }
         outgoing.send(&Some(answer)).await?;
     }
     outgoing.send(&None::<()>).await
+}
+
+/// The index and the bytes of each entry that was received and is not acknowledged yet.
+#[derive(Default)]
+struct Window {
+    entries: VecDeque<(Index, usize)>,
+    bytes: usize,
+}
+
+impl Window {
+    fn has_room(&self) -> bool {
+        self.bytes < TUNING.max_pending_bytes
+    }
+
+    fn add(&mut self, entries: &[Entry]) {
+        self.entries.extend(entries.iter().map(|entry| (entry.log_id.index, weight_of(entry))));
+        self.bytes += entries.iter().map(weight_of).sum::<usize>();
+    }
+
+    fn remove_before(&mut self, end: Index) {
+        while let Some((_, bytes)) = self.entries.pop_front_if(|(index, _)| *index < end) {
+            self.bytes -= bytes;
+        }
+    }
 }
 
 /// Raft lets only 64 requests wait for a sync, so those that have queued up are joined.

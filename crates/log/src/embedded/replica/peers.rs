@@ -16,7 +16,7 @@ use super::command::{LogId, Types, Vote};
 use super::guard::are_different_logs;
 use super::ledger::Summary;
 use super::seats::{REPLICAS, Seat, Seats};
-use super::succession::note_former_address;
+use super::succession::note_former_addresses;
 use crate::LogError;
 use crate::embedded::folder::{self, Identity};
 use crate::embedded::wire::{self, Connection, Request, within};
@@ -72,6 +72,8 @@ pub(super) enum PeerRequest {
     Room,
     /// Answered with what the peer knows to be [committed](super::commits).
     Seen,
+    /// The log lacks acknowledged records. Answered with `()`, once the peer has stored that.
+    Alarm,
 }
 
 pub(super) struct Peers {
@@ -130,7 +132,11 @@ impl Peers {
                 if old.address != new.address {
                     tracing::info!(replica, address = new.address, "a replica has a new address");
                     // A full disk must not keep a replacement out.
-                    note_former_address(&self.archive.store.folder, &old.address).ok();
+                    note_former_addresses(
+                        &self.archive.store.folder,
+                        [(replica, old.address.clone())],
+                    )
+                    .ok();
                 }
                 if old != new {
                     std::mem::take(&mut tokens[replica]).cancel();

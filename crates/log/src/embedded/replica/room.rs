@@ -2,6 +2,9 @@
 //!
 //! Nothing is trimmed until a cut says so, and a trim is itself an entry of the journal. So as disks fill up,
 //! the leader first refuses events, and then input, but never a control record or a trim.
+//!
+//! A segment of the journal is freed only once its live records have been copied, so that takes space first.
+//! The shares of the reserve see to it that one segment's copy still fits when input has stopped.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,7 +21,7 @@ use crate::embedded::folder::Folder;
 use crate::embedded::service::Channel;
 use crate::embedded::topics::Replicas;
 use crate::tuning::TUNING;
-use crate::{MAX_RECORD_BYTES, Stream};
+use crate::{LogError, MAX_RECORD_BYTES, Stream};
 
 /// The free space of a disk.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,7 +37,12 @@ impl Room {
 
     pub(super) async fn of(folder: &Arc<Folder>) -> Room {
         let folder = folder.clone();
-        let disk = spawn_blocking(move || statvfs(folder.root())).await.ok().and_then(Result::ok);
+        spawn_blocking(move || Room::measure(&folder)).await.unwrap_or(Room::UNKNOWN)
+    }
+
+    /// This call blocks.
+    pub(super) fn measure(folder: &Folder) -> Room {
+        let disk = statvfs(folder.root()).ok();
         disk.filter(|disk| disk.blocks() > 0).map_or(Room::UNKNOWN, |disk| {
             let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size());
             let reserve = TUNING.replica.reserve_bytes.min(bytes(disk.blocks()) / 2);
@@ -47,20 +55,42 @@ impl Room {
         self.free < self.reserve + MAX_RECORD_BYTES as u64
     }
 
-    /// Whether this many bytes may move from the journal to their channels' files.
-    pub(super) fn allows_copy(self, bytes: u64) -> bool {
-        self.free >= self.reserve / 4 + bytes
+    /// The size at which the journal starts a new segment.
+    pub(super) fn segment_bytes(self) -> u64 {
+        let tuning = &TUNING.replica;
+        match self.reserve {
+            0 => tuning.segment_bytes,
+            reserve => tuning.segment_bytes * reserve / tuning.reserve_bytes,
+        }
+    }
+
+    /// Fails unless the channels' files may take these bytes of topics and of streams. A checkpoint will
+    /// trim the streams, so a large copy of theirs may not take the space that the checkpoint's cuts need.
+    pub(super) fn check_copy(self, topics: u64, streams: u64) -> Result<(), LogError> {
+        let (bytes, last) = (topics + streams, self.reserve / 16);
+        let floor = if streams > last { self.reserve / 2 } else { last.min(bytes) };
+        self.check(floor + bytes)
+    }
+
+    /// The same for records from the leader. The journal must still take the trims that follow them.
+    pub(super) fn check_fetch(self, bytes: u64) -> Result<(), LogError> {
+        self.check(self.reserve / 16 + bytes)
+    }
+
+    fn check(self, needed: u64) -> Result<(), LogError> {
+        (self.free >= needed)
+            .then_some(())
+            .ok_or_else(|| LogError::unavailable("the disk is nearly full"))
     }
 
     /// Accounts for an append, since a disk can fill between two looks. Returns false if it does not fit.
     pub(super) fn take(&mut self, channel: &Channel, bytes: u64) -> bool {
-        let floor = match channel {
-            Channel::Stream(Stream::Control) => return true,
-            Channel::Stream(Stream::Shard(_)) => self.reserve / 8,
-            Channel::Topic(_) => self.reserve,
-        };
         let left = self.free.saturating_sub(bytes);
-        let fits = left >= floor && self.budget > 0;
+        let fits = match channel {
+            Channel::Stream(Stream::Control) => true,
+            Channel::Stream(Stream::Shard(_)) => left >= self.reserve / 2 && self.budget > 0,
+            Channel::Topic(_) => left >= self.reserve && self.budget > 0,
+        };
         if fits {
             (self.free, self.budget) = (left, self.budget.saturating_sub(bytes));
         }

@@ -1,10 +1,11 @@
 //! Reads all of a replica's files again and again, so that damage is mended while the others have a copy.
 //!
 //! It reads a channel's files by their names, and so keeps no topic open. A trim may change them meanwhile,
-//! so only a failure that repeats is damage.
+//! so only a failure that repeats is damage. Each file is first dropped from the page cache.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
@@ -12,10 +13,11 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Replica;
-use super::command::weight_of;
+use super::command::{Index, weight_of};
 use crate::LogError;
 use crate::embedded::folder;
 use crate::embedded::log_path::LogPath;
+use crate::embedded::segment::Segment;
 use crate::embedded::service::Channel;
 use crate::embedded::stream_files::StreamFiles;
 use crate::tuning::TUNING;
@@ -37,13 +39,25 @@ impl Replica {
         let bound = ["seats", "summary", "vote"].map(|name| folder.file(name));
         for file in unbound.into_iter().chain(bound).chain([folder.file("journal").child("extent")])
         {
-            check(move || folder::load::<()>(&file)).await?;
+            check(move || {
+                folder::uncache(&file);
+                folder::load::<()>(&file)
+            })
+            .await?;
         }
         let channels = Vec::from_iter(self.archive.ledger.lock().channels.keys().cloned());
         for channel in channels {
             self.scrub_channel(&channel).await?;
         }
-        self.scrub_journal().await.map_err(LogError::unavailable)
+        for segment in self.archive.journal.segments() {
+            let (path, base) = (folder.file("journal"), segment.start);
+            let header = check(move || Segment::verify_header(&path, base)).await;
+            if self.archive.journal.segments().iter().any(|it| it.start == base) {
+                header?;
+                self.scrub_journal(segment).await.map_err(LogError::unavailable)?;
+            }
+        }
+        Ok(())
     }
 
     async fn scrub_channel(&self, channel: &Channel) -> Result<(), LogError> {
@@ -62,8 +76,8 @@ impl Replica {
     }
 
     /// Only committed entries stay where they are.
-    async fn scrub_journal(&self) -> io::Result<()> {
-        let mut left = 0..self.archive.ledger.lock().head.applied.next_index();
+    async fn scrub_journal(&self, mut left: Range<Index>) -> io::Result<()> {
+        left.end = left.end.min(self.archive.ledger.lock().head.applied.next_index());
         loop {
             let entries = self.archive.journal.read_older(vec![left.clone()]).await?;
             let Some(last) = entries.last() else { return Ok(()) };
