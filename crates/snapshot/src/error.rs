@@ -45,6 +45,11 @@ impl Error {
         matches!(self, Self::Unavailable { .. } | Self::Doubted { .. })
     }
 
+    /// Whether it says nothing about one object. A search can pass over any other error.
+    pub(crate) fn is_outage(&self) -> bool {
+        matches!(self, Self::Unavailable { .. })
+    }
+
     /// Takes a single endpoint's word that an object is missing.
     #[must_use]
     pub fn believed(self) -> Self {

@@ -66,12 +66,12 @@ impl Snapshots {
         widest_gap: u64,
     ) -> Result<Vec<Result<Bytes, Error>>, Error> {
         match self.fetch_across(extents, widest_gap).await {
-            Err(error) if !error.is_transient() => {}
+            Err(error) if !error.is_outage() => {}
             fetched => return Ok(fetched?.into_iter().map(Ok).collect()),
         }
         let requests = stream::iter(extents.to_vec()).map(|extent| async move {
             match self.get(extent).await {
-                Err(error) if error.is_transient() => Err(error),
+                Err(error) if error.is_outage() => Err(error),
                 read => Ok(read),
             }
         });

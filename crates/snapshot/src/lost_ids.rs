@@ -45,7 +45,7 @@ impl Snapshots {
         for segment in unreadable {
             match self.hash_again(secret, kind, segment).await {
                 Ok(hashes) => salvaged.hashes.extend(hashes),
-                Err(error) if error.is_transient() => return Err(error),
+                Err(error) if error.is_outage() => return Err(error),
                 Err(damage) => lost.push((segment, damage)),
             }
         }
@@ -60,7 +60,7 @@ impl Snapshots {
         for (segment, damage) in lost {
             match objects.contains(&segment.object) {
                 true if ids.first() == Some(&1) => {}
-                false if !self.is_recovering => return Err(damage),
+                false if !self.is_recovering || damage.is_transient() => return Err(damage),
                 _ => salvaged.unknown.push(segment),
             }
         }

@@ -64,7 +64,7 @@ impl Writer {
     ) -> Result<Vec<ReplyLookup>, Error> {
         loop {
             let runs = self.reply_runs(&lookups);
-            match self.search(&runs, &mut lookups).await {
+            match self.search(&runs, &mut lookups).await.map_err(Error::believed) {
                 // The segments were merged meanwhile, and clean-up has deleted the inputs.
                 Err(error)
                     if !error.is_transient()

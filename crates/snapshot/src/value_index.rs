@@ -191,11 +191,11 @@ impl Snapshots {
         });
         let damage = match indexed {
             Ok(blocks) => return Ok(Surviving { blocks, damage: None }),
-            Err(error) if error.is_transient() => return Err(error),
+            Err(error) if error.is_outage() => return Err(error),
             Err(damage) => Some(damage),
         };
         let bytes = match self.get_what_is_left(segment.blocks()).await {
-            Err(error) if error.is_transient() => return Err(error),
+            Err(error) if error.is_outage() => return Err(error),
             bytes => bytes.unwrap_or_default(),
         };
         let blocks = self.spawner.run(move || intact_values(segment.blocks(), &bytes)).await;

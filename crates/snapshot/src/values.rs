@@ -35,7 +35,7 @@ impl Writer {
             };
             let stack = stacks(&self.state.lock()).unwrap_or_default();
             let mut found = self.seek(&stack, wanted, with_neighbours, |_| false).await;
-            if found.as_ref().is_err_and(|error| !error.is_transient()) {
+            if found.as_ref().is_err_and(|error| !error.is_outage()) {
                 // Segments were merged meanwhile, and clean-up may have deleted the inputs.
                 if !self.names_all(&stack) {
                     continue;

@@ -226,10 +226,13 @@ impl Table {
         row.len() <= width && (row.len()..width).all(|it| self.unnamed.contains(&it))
     }
 
+    /// The line is read with its quotes and without, since any of them may be the stray one.
     fn is_row(&self, line: &[u8], mapping: &Mapping) -> bool {
+        let quoted = Rows::new([line; 2], self.delimiter).next().ok().flatten().map(|it| it.cells);
         let line = Vec::from_iter(line.iter().copied().filter(|it| !b"\"\r".contains(it)));
         let cells = line.splitn(self.header.len(), |it| *it == self.delimiter).collect();
-        self.has_right_width(&cells) && self.draft_of(&cells, mapping).is_ok()
+        let mut readings = quoted.into_iter().chain([cells]);
+        readings.any(|it| self.has_right_width(&it) && self.draft_of(&it, mapping).is_ok())
     }
 
     fn draft_of(&self, row: &ByteRecord, mapping: &Mapping) -> Result<Draft, Problem> {

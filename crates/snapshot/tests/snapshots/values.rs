@@ -183,3 +183,45 @@ fn noise(seed: u32) -> Vec<u8> {
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
     bytes
 }
+
+/// A store of which only one endpoint answers.
+struct Lone(Arc<dyn ObjectStore>);
+
+#[async_trait::async_trait]
+impl ObjectStore for Lone {
+    async fn get(&self, name: &str, part: Part) -> Result<bytes::Bytes, Error> {
+        self.0.get(name, part).await.map_err(|_| Error::Doubted { object: name.into() })
+    }
+
+    async fn put(&self, name: &str, bytes: bytes::Bytes) -> Result<(), Error> {
+        self.0.put(name, bytes).await
+    }
+
+    async fn list(&self) -> Result<Vec<epochwright_snapshot::Listed>, Error> {
+        self.0.list().await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Error> {
+        self.0.delete(name).await
+    }
+}
+
+#[test]
+fn an_object_that_may_be_lost_delays_only_its_own_values() {
+    let mut cluster = Cluster::new(NO_PARITY, Placement::even(1, 1));
+    for n in 0..2 {
+        cluster.write(0, key("f", n), Some(noise(n)));
+        cluster.checkpoint();
+    }
+    let (name, store) = ("v000001-w000-e000000000001.checkpoint", cluster.store.clone());
+    let sound = block_on(store.get(name, Part::Last(u64::MAX))).unwrap();
+    block_on(store.delete(name)).unwrap();
+    let spawner = Arc::new(epochwright_snapshot::InlineSpawner);
+    cluster.snapshots =
+        epochwright_snapshot::Snapshots::new(store.clone(), spawner, NO_PARITY).through(Lone);
+    cluster.change_view(Placement::even(1, 1));
+    let fetch = |n| block_on(cluster.writers[0].fetch_value(&absent(n, &noise(n)), true)).map(drop);
+    assert!(fetch(1).is_ok() && fetch(0).unwrap_err().is_transient());
+    block_on(store.put(name, sound)).unwrap();
+    assert_eq!(fetch(0), Ok(()));
+}

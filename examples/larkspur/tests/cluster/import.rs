@@ -232,6 +232,7 @@ fn a_row_that_could_mean_two_things_is_refused() {
         "key,amount,note\ncy,1,\"vinyl\ncy,2,tape\ncy,4,vinyl 12\"\n"
     ));
     assert!(!load("b --ignore note", "key,note,amount\ncy,\"vinyl,1\ncy,vinyl 12\",4\n"));
+    assert!(!load("d --ignore a,b", "key,a,b,amount\ncy,\"x,Rome,1\ncy,12\",\"Paris, TX\",4\n"));
     assert!(load("c --ignore note", "key,amount,note\ncy,8,\"1 Elm St\nSalem, OR, USA\"\n"));
     assert_eq!(balance(&client, "cy"), 8);
 }
@@ -245,17 +246,18 @@ fn a_row_that_an_earlier_release_ran_is_neither_run_again_nor_called_malformed()
     };
     // What an `import` of commit fb3f8a36 sends for the row `ada,5`.
     let id = "46ddecad8395f0bec788beb973646f31:1";
-    for id in [&format!("edited:{id}"), &format!("wide:{id}"), "own:id:007"] {
+    for id in [&format!("edited:{id}"), &format!("wide:{id}"), "own:id:007", "empty:id:"] {
         client.commit(&format!("import:{id}"), "wallet/ada/deposit", r#"{"amount": 5}"#);
     }
     for _ in 0..2 {
         assert!(load("edited", "key,amount\nada,50\n").1.contains("lacks a row"));
         assert!(load("own --id ref", "ref,key,amount\n7,ada,5\n").1.contains("`007`"));
+        assert!(load("empty --id ref", "ref,key,amount\np1,ada,5\n").1.contains("empty `id`"));
         let (_, said) = load("wide", "key,amount\nada,5,\nada,6,\n");
         assert!(said.contains("1 committed (1 of") && said.contains("line 3"), "{said}");
     }
     assert!(load("wide", "key,amount\nada,5\nada,6\n").0);
-    assert_eq!(balance(&client, "ada"), 21);
+    assert_eq!(balance(&client, "ada"), 26);
 }
 
 #[test]

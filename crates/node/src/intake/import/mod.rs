@@ -142,7 +142,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let (mut history, mut aborted) = (History::new(client.clone(), job.clone()), Vec::new());
         let plan = {
             let mut planning = pin!(async {
-                if let Some(dir) = &cluster.gateways.dir {
+                if let Some(dir) = cluster.gateways.dir.as_deref().filter(|it| unnoted::is_own(it)) {
                     history.list_unnoted(dir).await?;
                 }
                 Plan::make(&mut history, &source).await

@@ -85,6 +85,15 @@ impl Plan {
             None if history.has_own_ids && !has_own_ids => {
                 Some("an earlier run under this name had --id; give it again".into())
             }
+            // Commit fb3f8a36 accepted an empty ID, which no row would keep if it were fixed.
+            None if !short_ids.contains_key("")
+                && !history.used_own([String::new()].into_iter()).await?.is_empty() =>
+            {
+                Some(
+                    "this file lacks a row that has run with an empty `id`; put it back as it was"
+                        .into(),
+                )
+            }
             None => None,
         };
         let (mut drafts, mut own_ids) = (source.rows()?, Vec::new());

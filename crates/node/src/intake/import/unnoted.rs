@@ -2,6 +2,7 @@
 //! Commit fb3f8a36 left no notes at all.
 
 use std::collections::{HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Context;
@@ -20,6 +21,12 @@ use crate::tuning::TUNING;
 /// A row that was refused took a number too, and may have been fixed since.
 const REACH: u32 = 16;
 const SMALL_FILE_ROWS: usize = 1000;
+
+/// Whether this user may read the log and the store of the cluster in `dir`. Any other is only a client.
+pub(super) fn is_own(dir: &Path) -> bool {
+    let owner = |path: &Path| path.metadata().ok().map(|it| it.uid());
+    [Some(0), owner(&dir.join("up.lock"))].contains(&owner(Path::new("/proc/self")))
+}
 
 /// The rest of each answered ID that begins with `prefix`. Like all of an import, it waits while the cluster is down.
 pub(super) async fn stored_ids(dir: &Path, prefix: &str) -> anyhow::Result<Vec<String>> {
