@@ -361,6 +361,11 @@ def test_an_upgrade_may_not_misread_the_result_of_a_running_attempt(tmp_path: Pa
         app.write_text(VERDICTS.replace("APPROVED DECLINED", "PENDING APPROVED DECLINED"))
         done = run("upgrade", app, "--dir", data, "--check")
         assert done.returncode != 0 and "may still report a result" in done.stderr
+        picky = ": Annotated[Verdict, Predicate(lambda it: it is Verdict.APPROVED)]"
+        imports = "from typing import Annotated\nfrom annotated_types import Predicate"
+        app.write_text(imports + VERDICTS.replace(": Verdict", picky))
+        done = run("upgrade", app, "--dir", data, "--check")
+        assert done.returncode != 0 and "may still report a result" in done.stderr
         app.write_text(VERDICTS.replace("APPROVED DECLINED", "APPROVED DECLINED PENDING"))
         done = run("upgrade", app, "--dir", data, "--check")
         assert done.returncode == 0, done.stderr

@@ -18,6 +18,7 @@ import pytest
 
 from cluster import COMMAND, free_port, run, up, wait_until
 from epochwright import Client, Value
+from epochwright._samples import converted
 from epochwright._schema import refuse_lost_parts
 from epochwright._shape import shape
 
@@ -219,6 +220,62 @@ def test_an_enum_is_remembered_through_a_drop_and_renumbered_by_a_conversion(
         both = STATE.replace("class T", "class Old") + "\n" + SHIFTED + conversion.format("Old")
         assert not files.upgrade(returning(both, converted))
         assert thing.show() == "<T.PAID: 3>"
+
+
+SEAT = "class T(NamedTuple): {}: int; {}: int"
+
+
+@pytest.mark.parametrize(
+    "first, value, plain, other",
+    [
+        (STATE, "T.PAID", "T = int", SHIFTED),
+        (SEAT.format("row", "seat"), "T(1, 2)", "T = tuple[int, int]", SEAT.format("seat", "row")),
+    ],
+)
+def test_a_meaning_is_remembered_through_a_plain_type(
+    tmp_path: Path, first: str, value: str, plain: str, other: str
+) -> None:
+    files = Files(tmp_path)
+    first, plain, other = (source(it, value, "T", False) for it in (first, plain, other))
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert not files.upgrade(plain)
+        assert "`thing/a`: its field `it`" in files.upgrade(other, "--check")
+        assert not files.upgrade(first, "--check")
+
+
+@pytest.mark.parametrize(
+    "old, value, written, alike, edited",
+    [
+        ("float", "1.5", "round(it * 100)", "round(100 * it)", "round(it * 1000)"),
+        ("str", "'gold'", "{'gold': 2}[it]", "{'gold': 2, 'tin': 1}[it]", "{'gold': 3}[it]"),
+    ],
+)
+def test_a_conversion_keeps_its_results_while_values_need_it(
+    tmp_path: Path, old: str, value: str, written: str, alike: str, edited: str
+) -> None:
+    def converting(result: str) -> str:
+        conversion = f"def to_int(it: {old}) -> int: return {result}"
+        return source(conversion, "1", "int", False, ", convert=[to_int]")
+
+    files = Files(tmp_path)
+    first = files.make(source("", value, old, False))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert not files.upgrade(converting(written))
+        assert not files.upgrade(converting(alike), "--check")
+        assert "a sample gave" in files.upgrade(converting(edited), "--check")
+
+
+def test_a_conversion_may_loop_or_print_on_a_sample(capsys: pytest.CaptureFixture[str]) -> None:
+    def halve(it: int) -> int:
+        print(it)
+        while it % 2:
+            pass
+        return it // 2
+
+    assert [*map(bytes, converted(halve, int).values())][:3] == [b"1", b"50", b"125"]
+    assert not capsys.readouterr().out
 
 
 @pytest.mark.parametrize(
