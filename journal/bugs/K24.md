@@ -9,9 +9,10 @@
 **Fix.** A check gets only its allowance on the thread that serves connections. If it needs more, it runs again on another thread and in another process, and only its own request waits (`slow_checks.rs`).
 For the next second all of that token's checks go to other threads, so that many allowances do not add up.
 
-A process whose brief check was stopped is replaced, since that check may be valid and in the middle of a library's first use. The process that then finishes it serves the brief checks, so that first use happens once.
+A process whose brief check was stopped is replaced, since that check may be valid and in the middle of a library's first use. If the third process finds such a check quick, it is run to its end in the others too.
+At first the third gave its own process away instead. An independent check found that after one slow argument, 75 of 100 valid calls then kept getting `retry`.
 
-**Test.** `test_other_calls_do_not_wait_for_a_slow_check` in `python/tests/test_slow_checks.py`. It replaces an expected failure that measured only the reserve.
+**Test.** `test_other_calls_do_not_wait_for_a_slow_check` in `python/tests/test_slow_checks.py`. It replaces an expected failure that measured only the reserve. The test after it has the slow first use.
 
 **Cost.** A gateway with such checks has two more processes. A slow check is begun three times.
 

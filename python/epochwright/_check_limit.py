@@ -105,9 +105,11 @@ def limit(functions: Iterable[Function]) -> None:
         if answer.was_stopped and can_wait:
             with patient.turns:
                 answer = reserve.answer(functools.partial(patient.run, index), arguments)
-                if not answer.was_stopped:
-                    # It may have been slow only because it was the first in its process.
-                    brief.exchange(patient)
+            if not answer.was_stopped and answer.seconds < _allowance(arguments):
+                # So it was slow only as the first in its process. This prepares the other two.
+                with aside.turns:
+                    aside.run(index, arguments, _RESERVE_SECONDS)
+                    brief.exchange(aside)
         if answer.was_stopped:
             raise TimeoutError
         return answer.problem

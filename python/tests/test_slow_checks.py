@@ -193,6 +193,38 @@ def test_other_calls_do_not_wait_for_a_slow_check(tmp_path: Path, path: str) -> 
         assert slow.result() == "committed"
 
 
+FIRST_USE = """
+import ctypes
+from epochwright import Entity, Value
+
+C = ctypes.CDLL(None)
+
+class Note(Value):
+    text: str
+
+    def __post_init__(self) -> None:
+        while self.text == "endless" or C.clock() < 400_000:
+            pass
+
+class Door(Entity):
+    def post(self, note: Note) -> None: ...
+"""
+
+
+def test_a_check_whose_first_use_is_slow_does_not_stay_so(tmp_path: Path) -> None:
+    def passes(text: object) -> bool:
+        call = {"entity": "door", "key": "a", "function": "post"}
+        body = json.dumps(call | {"args": {"note": {"text": str(text)}}}).encode()
+        with urllib.request.urlopen(f"{cluster.gateways[0]}/v1/batch", body, 60) as reply:
+            return b"took too long" not in reply.read()
+
+    (app := tmp_path / "app.py").write_text(FIRST_USE)
+    with up(app, tmp_path / "data", "--gateways", "1") as cluster:
+        wait_until(lambda: passes("first"))
+        assert not passes("endless")
+        assert all(map(passes, range(10)))
+
+
 CHECKER = """
 import hashlib, os, threading
 from epochwright import _check_limit

@@ -353,7 +353,7 @@ def test_a_pending_timer_loses_no_digit_and_no_item(tmp_path: Path) -> None:
 
 
 #: With this, an application writes the checkpoints of the builds that recorded no shapes.
-WITHOUT_SHAPES = "\nimport epochwright._schema\nepochwright._schema.shapes = lambda *_: ['']\n"
+WITHOUT_SHAPES = "\nimport epochwright._schema\nepochwright._schema.shapes = lambda *_: [str]\n"
 
 
 def test_a_checkpoint_without_shapes_is_not_misread(tmp_path: Path) -> None:
