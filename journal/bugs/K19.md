@@ -12,4 +12,4 @@
 
 **Cost.** That of K11.
 
-**Limits.** A library's own cache is not undone. The run with twice the limit fills that, as before.
+**Limits.** A library's own cache is not undone. The run with twice the limit fills that, as before. Where K11 is still open, so is this.

@@ -11,3 +11,6 @@
 **Test.** `test_an_abort_cannot_be_caught` in `python/tests/test_direct_calls.py`.
 
 **Cost.** None.
+
+**Still open.** It can be caught if the first base also has an `__init_subclass__` that does not call `super()`. A metaclass would cover that, but would clash with `ABCMeta` in programs that work today.
+`test_not_even_behind_a_base_that_hides_its_subclasses` is expected to fail.

@@ -75,6 +75,19 @@ def test_an_abort_cannot_be_caught(code, problem):
     assert kit.entity(Purse, "shop").add(0) == 0
 
 
+class Quiet(Exception):
+    def __init_subclass__(cls): ...
+
+
+class Hidden(Quiet, Abort): ...
+
+
+@pytest.mark.xfail(strict=True, reason="W82: no hook of `Abort` runs for this class")
+def test_not_even_behind_a_base_that_hides_its_subclasses():
+    with pytest.raises(Aborted):
+        Kit(Purse).entity(Purse, "ada").catch("self._pay('Hidden()')")
+
+
 def test_what_raises_no_abort_commits():
     purse = Kit(Purse).entity(Purse, "ada")
     for code in ["Abort('unused')", "self._pay('KeyError(1)')", "self.add(None)"]:

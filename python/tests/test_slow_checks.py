@@ -195,8 +195,10 @@ def test_other_calls_do_not_wait_for_a_slow_check(tmp_path: Path, path: str) -> 
 
 FIRST_USE = """
 import ctypes
-from epochwright import Entity, Value
+from epochwright import Entity, Value, _check_limit
 
+# On a busy machine, the process could otherwise be ended just before its signal comes.
+_check_limit._GRACE_SECONDS = 60
 C = ctypes.CDLL(None)
 
 class Note(Value):
