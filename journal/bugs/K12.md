@@ -22,6 +22,8 @@ an edited conversion; and a `From` that took a stored number for another amount.
 | Convert all values at once | Not built. It rewrites the state too, and ends the way back |
 | **Run samples** | Built. They run on a thread of their own when the program starts, since code may panic or hang on a value that was never stored |
 
+In Python a conversion's own constants are samples too. An independent check found that 1,000,000,000 then became an exponent, and the application never loaded. Only small numbers are used now, as `test_no_sample_is_a_conversions_large_constant` checks.
+
 **Test.** `testing/apps/chains/tests/meanings`.
 
 **Cost.** Some upgrades need that declaration although no stored value would change, since only a sample does. The results add some hundreds of bytes to each checkpoint's cut for each conversion.

@@ -133,7 +133,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W79](W79.md) | A call through `self` changed values, and passed some that broke their hints | fixed |
 | [W80](W80.md) | Bytes in a `dict` for a model arrived as their base64 text | fixed |
 | [W81](W81.md) | A model's unset members arrived as set | fixed |
-| [W82](W82.md) | An `Abort` with another base could be caught | fixed |
+| [W82](W82.md) | An `Abort` with another base could be caught | partly fixed |
 | [W85](W85.md) | A client's `OrderedDict` arrived sorted by key | fixed |
 | [W83](W83.md) | A stuck action from a backup was called refused | fixed |
 | [W84](W84.md) | An old confirmation vouched for a clock that had jumped since | fixed |

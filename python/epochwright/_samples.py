@@ -80,7 +80,9 @@ def _named_values(conversion: object) -> list[str | int]:
     named: list[Any] = [*code.co_consts, *map(conversion.__globals__.get, code.co_names)]
     tables = (itertools.islice(it, 8) for it in named if type(it) in (dict, tuple, list))
     values = (it for it in itertools.chain(named, *tables) if type(it) in (str, int))
-    return [*dict.fromkeys(it for it in values if len(str(it)) < 40)][:_MAX_OWN_SAMPLES]
+    # A large number could become an exponent or a length.
+    small = (it for it in values if (len(it) < 40 if type(it) is str else abs(it) <= max(_NUMBERS)))
+    return [*dict.fromkeys(small)][:_MAX_OWN_SAMPLES]
 
 
 def _sample(kind: Any, source: Iterator[Any], depth: int) -> Any:

@@ -267,6 +267,12 @@ def test_a_conversion_keeps_its_results_while_values_need_it(
         assert "a sample gave" in files.upgrade(converting(edited), "--check")
 
 
+def test_no_sample_is_a_conversions_large_constant() -> None:
+    """It may become an exponent, and nothing can stop one call of C."""
+    results = converted(lambda it: it + 1_000_000_000, int).values()
+    assert max(int(bytes(it)) for it in results) == 1_000_012_345
+
+
 def test_a_conversion_may_loop_or_print_on_a_sample(capsys: pytest.CaptureFixture[str]) -> None:
     def halve(it: int) -> int:
         print(it)
