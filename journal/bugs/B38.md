@@ -6,8 +6,8 @@
 
 **Cause.** An interrupted run fetched the feeds that it had come to. The next run guessed at the next feed, and looped for another 75 ms.
 
-**Fix.** A worker gives no more guesses to a request that it has interrupted.
+**Fix.** A worker gives no more guesses to a request that it has interrupted four times. Once was [too few](W93.md).
 
-**Test.** `a_call_is_interrupted_at_most_once_on_each_worker` in `crates/engine/tests/interrupts.rs`.
+**Test.** `a_call_is_not_interrupted_at_each_of_its_guesses` in `crates/engine/tests/interrupts.rs`.
 
 **Cost.** Such a call finds its entities one at a time, unless it uses `all` or `gather`.

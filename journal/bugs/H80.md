@@ -6,7 +6,7 @@
 
 **Cause.** A run assumes that a call returns if it does not use the result. That is a guess, but the watchdog was not told of it, and so did not interrupt the run.
 
-**Fix.** It is told. After an interruption, the transaction waits for the entity instead.
+**Fix.** It is told. After an interruption, the transaction waits for the entities that it had called by then. [Later calls](W93.md) cause no further interruption.
 
 **Test.** `a_loop_behind_a_call_that_will_abort_is_interrupted` in `crates/engine/tests/interrupts.rs`.
 

@@ -140,6 +140,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W86](W86.md) | A purged event was served from its repeat | fixed |
 | [W87](W87.md) | A second purge left the keys of a dropped type | fixed |
 | [W88](W88.md) | `upgrade --check` passed on an old checkpoint | fixed |
+| [W93](W93.md) | A slow call was set aside after one interruption | fixed |
 
 ## Security
 

@@ -96,6 +96,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         miss_score: 3,
         long_reach: 256,
         max_interrupted: 1024,
+        interruptions_with_guesses: 4,
         max_blind_backoff: 4096,
         guesses_per_call: 7,
         cheap_result_bytes: 1 << 10,
@@ -349,6 +350,8 @@ pub(crate) struct Run {
     pub(crate) long_reach: u32,
     /// A worker remembers at least this many interrupted requests.
     pub(crate) max_interrupted: usize,
+    /// A request gets no more guesses once it has been interrupted this often.
+    pub(crate) interruptions_with_guesses: u32,
     /// A visit with more field accesses goes in no group, so that comparing accesses stays cheap.
     pub(crate) max_accesses: usize,
     /// A visit whose operations take more is checked by running it.

@@ -12,6 +12,7 @@ thread_local! {
     static HAS_GUESSED: Cell<bool> = const { Cell::new(false) };
     static IS_LOOPING: Cell<bool> = const { Cell::new(false) };
     static INTERRUPTS: Cell<u32> = const { Cell::new(0) };
+    static SLOW_RUNS: Cell<u32> = const { Cell::new(0) };
     static HANGS: Cell<u32> = const { Cell::new(0) };
 }
 
@@ -40,9 +41,9 @@ fn spin() -> Result<Json, Stop> {
     Err(Stop::Pending)
 }
 
-const NAMES: [&str; 4] = ["name", "refuse", "read_all", "pay_and_count"];
+const NAMES: [&str; 6] = ["name", "refuse", "read_all", "draw", "draw_and_read", "pay_and_count"];
 
-struct Loops([Function; 4]);
+struct Loops([Function; 6]);
 
 impl Application for Loops {
     fn version(&self) -> &str {
@@ -76,6 +77,17 @@ impl Application for Loops {
                     }
                 }
                 Err(Stop::abort("read", ""))
+            }
+            name @ ("draw" | "draw_and_read") => {
+                (0..6).try_for_each(|n| call(0, &format!("sponsor {n}"), false).map(drop))?;
+                // It now computes for long, though within its limit.
+                SLOW_RUNS.set(SLOW_RUNS.get() + 1);
+                if HAS_GUESSED.get() {
+                    return spin();
+                }
+                let is_read = name == "draw_and_read";
+                (0..20).try_for_each(|n| call(0, &format!("fan {n}"), is_read).map(drop))?;
+                Err(Stop::abort("drawn", ""))
             }
             _ => call(1, "wallet", false).and_then(|_| spin()),
         }
@@ -112,7 +124,16 @@ fn a_loop_behind_a_call_that_will_abort_is_interrupted() {
 }
 
 #[test]
-fn a_call_is_interrupted_at_most_once_on_each_worker() {
+fn a_call_is_not_interrupted_at_each_of_its_guesses() {
     assert_eq!(finish("read_all", 1), ["read"]);
-    assert!((1..=3).contains(&INTERRUPTS.get()), "{}", INTERRUPTS.get());
+    assert!((1..=12).contains(&INTERRUPTS.get()), "{}", INTERRUPTS.get());
+}
+
+#[test]
+fn a_slow_call_needs_few_runs_after_its_interruption() {
+    for function in ["draw", "draw_and_read"] {
+        assert_eq!(finish(function, 1), ["drawn"]);
+        assert!(SLOW_RUNS.get() <= 4, "{function}: {}", SLOW_RUNS.get());
+        SLOW_RUNS.set(0);
+    }
 }

@@ -73,9 +73,10 @@ pub(super) fn run(
         true => execution.enter_timer(transaction),
         false => execution.enter(&transaction.root, transaction.invocation()),
     };
+    let reach = execution.calls + execution.map_reads;
     let outcome = match execution.stop.map_or(returned, Err) {
         _ if execution.runner.monitor.is_interrupted() => {
-            execution.runner.note_interruption(transaction.request);
+            execution.runner.interruptions.note(transaction.request, reach);
             None
         }
         Ok(result) => Some(Ok(result)),
@@ -85,7 +86,7 @@ pub(super) fn run(
         }
         Err(Stop::Pending) => None,
     };
-    Run { outcome, reach: execution.calls + execution.map_reads, ..execution.run }
+    Run { outcome, reach, ..execution.run }
 }
 
 struct Execution<'a, 'b> {
@@ -330,13 +331,14 @@ impl Execution<'_, '_> {
     }
 
     /// Whether the run goes on past a call that has not run, and whose result it does not use. That call might
-    /// abort, so this is a guess too.
+    /// abort, so this is a guess too. After an interruption, the calls before it must really run. Later ones
+    /// cause no further interruption, since a run that gets to them was only slow.
     fn assumes_return(&self) -> bool {
-        let may_assume = self.may_guess || !self.runner.was_interrupted(self.request);
-        if may_assume {
+        let interrupted = self.runner.interruptions.of(self.request);
+        if interrupted.times == 0 {
             self.runner.monitor.predicted();
         }
-        may_assume
+        self.calls + self.map_reads > interrupted.reach
     }
 
     /// Fails if the run has made all the guesses that it may.
