@@ -56,6 +56,13 @@ def test_an_edited_row_that_an_earlier_release_ran_does_not_run_again(wallets: C
     promise(balance(wallets, "ada"), 10)
 
 
+@known_issue("K9: a row with another ID and another call is a new row")
+def test_a_row_whose_id_and_key_were_both_rewritten_does_not_run_again(wallets: Cluster) -> None:
+    assert import_deposits(wallets, "ids", "ref,key,amount\n2027-01-02,007,5\n", "--id", "ref")
+    import_deposits(wallets, "ids", "ref,key,amount\n1/2/27,7,5\n", "--id", "ref")
+    promise(balance(wallets, "7"), 0)
+
+
 ALARM = """
 from datetime import timedelta
 from epochwright import Entity

@@ -158,7 +158,11 @@ async fn find_damage(cluster: &Cluster, snapshots: &Snapshots, through: Epoch) -
         sleep(TUNING.remote.purge_stall).await;
         let Ok(bounds) = cluster.log.bounds(Stream::Control).await else { continue };
         cluster.wait_for(|control| control.next_offset() >= bounds.end).await;
-        match snapshots.check_unpurged(&cluster.checkpoint_from(through).await, through).await {
+        match snapshots
+            .check_unpurged(&cluster.checkpoint_from(through).await, through)
+            .await
+            .map_err(Error::believed)
+        {
             // Clean-up may have overtaken the read. If so, the newest checkpoint no longer uses the object.
             Err(Error::Missing { object }) if !missing.contains(&object) => {
                 missing.insert(object);

@@ -181,6 +181,17 @@ async fn logs_of_format_1_refuse_each_others_files_once_they_have_been_opened() 
     }
 }
 
+/// A known issue: see journal/bugs/K21.md.
+#[tokio::test]
+#[should_panic(expected = "another log's files were accepted")]
+async fn logs_of_format_1_refuse_files_that_were_mixed_up_before() {
+    let (ours, theirs) = (log_of_format_1(0).await, log_of_format_1(1).await);
+    for file in ["topics/a/extent", "topics/a/00000000000000000000.segment"] {
+        fs::copy(theirs.path().join(file), ours.path().join(file)).unwrap();
+    }
+    assert!(open_and_check(&ours, 0).await.is_err(), "another log's files were accepted");
+}
+
 #[tokio::test]
 async fn an_upgrade_from_format_1_goes_on_after_a_crash() {
     let dir = log_of_format_1(0).await;

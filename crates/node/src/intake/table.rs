@@ -42,8 +42,8 @@ pub(super) struct Row {
     pub(super) line: u64,
     pub(super) cells: ByteRecord,
     is_well_quoted: bool,
-    /// Its text after its first line.
-    more_lines: Vec<u8>,
+    /// Its text, if that has several lines.
+    lines: Vec<u8>,
 }
 
 /// The library takes any text for CSV, and drops the quotes that make no sense. So a row counts only if its
@@ -107,9 +107,8 @@ impl<R: Read> Rows<R> {
             // A later row's opening quote has closed it, and the rows between have become one cell.
             ensure!(is_well_quoted || breaks == 0, "a quote on line {line} is never closed");
             if cells.as_slice() != b"\0" && !is_blank(cells.as_slice()) {
-                let more_lines =
-                    text.splitn(2, |it| *it == b'\n').nth(1).unwrap_or_default().into();
-                return Ok(Some(Row { line, cells, is_well_quoted, more_lines }));
+                let lines = if breaks > 0 { text.into() } else { Vec::new() };
+                return Ok(Some(Row { line, cells, is_well_quoted, lines }));
             }
         }
     }
@@ -214,7 +213,11 @@ impl Table {
             ));
         }
         // Two stray quotes make one cell of the rows between them, and that is valid CSV.
-        let lines = row.more_lines.split(|it| *it == b'\n');
+        let mut lines = row.lines.split(|it| *it == b'\n');
+        let first = lines.next()?.splitn(self.header.len(), |it| *it == self.delimiter);
+        if !self.has_right_width(&first.collect()) {
+            return None;
+        }
         let (line, _) = (row.line + 1..).zip(lines).find(|(_, it)| self.is_row(it, mapping))?;
         let advice = "remove them, or if it belongs to the cell, use NDJSON";
         Some(format!("line {line} could be a row, but is inside this row's quotes; {advice}"))

@@ -234,7 +234,16 @@ fn a_row_that_could_mean_two_things_is_refused() {
     assert!(!load("b --ignore note", "key,note,amount\ncy,\"vinyl,1\ncy,vinyl 12\",4\n"));
     assert!(!load("d --ignore a,b", "key,a,b,amount\ncy,\"x,Rome,1\ncy,12\",\"Paris, TX\",4\n"));
     assert!(load("c --ignore note", "key,amount,note\ncy,8,\"1 Elm St\nSalem, OR, USA\"\n"));
-    assert_eq!(balance(&client, "cy"), 8);
+    assert!(load("e --ignore note", "key,note,amount\ncy,\"1 Elm St\nSalem, OR\",16\n"));
+    assert_eq!(balance(&client, "cy"), 24);
+    let address = b"key,profile\ncy,\"1 Elm St, Flat 2\nSalem\"\n";
+    assert!(
+        import(dir.path(), "a.csv", address, "--entity wallet --function set_profile --name f").0
+    );
+    assert_eq!(
+        client.commit("read", "wallet/cy/profile", "")["profile"],
+        "1 Elm St, Flat 2\nSalem"
+    );
 }
 
 #[test]

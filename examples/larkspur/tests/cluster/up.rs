@@ -171,3 +171,17 @@ fn limits_from_the_environment_are_in_the_nodes_commands() {
     assert!(has("worker-0", "--memory-limit=2000"));
     assert!(has("gateway-0", &format!("--allow-origins={origin}")));
 }
+
+/// A known issue: see journal/bugs/K21.md.
+#[test]
+#[should_panic(expected = "the call has reached another cluster")]
+fn the_address_of_a_crashed_cluster_does_not_lead_to_another() {
+    let options = ["--workers", "1", "--partitions", "4"];
+    let (dir, mut cluster) = start(&options);
+    let stale = Client::of(&cluster, 0);
+    cluster.kill_everything().unwrap();
+    std::fs::remove_dir_all(dir.path()).and_then(|()| std::fs::create_dir(dir.path())).unwrap();
+    cluster.start_again(&options).unwrap();
+    let reply = stale.call("a", "wallet/ada/deposit", r#"{"amount": 1}"#);
+    assert!(reply.body["outcome"] != "committed", "the call has reached another cluster");
+}
