@@ -4,7 +4,7 @@
 
 **Seen.** Rows of a second file under one name were skipped if they equalled earlier ones. [W55](W55.md) fixed that: such a file is refused, unless it has every row that has committed.
 
-**Still open.** Two stray quotes make one cell of the rows between them. This file deposits 1 instead of 7, and the command succeeds:
+Two stray quotes also made one cell of the rows between them. This file deposited 1 instead of 7, and the command succeeded:
 
     key,amount,note
     cy,1,"vinyl
@@ -15,7 +15,9 @@ The first quote must begin a cell, and the second must end one. Otherwise the fi
 
 **Cause.** These are also exactly the bytes that a spreadsheet writes for one row whose note has three lines. A reader sees only the bytes, so none can be right for both authors.
 
-**The fix to try** is a refusal. Before any row starts, refuse a file in which a row spans lines that each have at least as many separators as the header.
-Swallowed rows always do, if each is a whole row on one line. Few real cells do, such as an address with commas in a narrow table. Those files would have to be NDJSON, or need an option. No code was tried.
+**Fix.** Such a row is refused, with its line, if both readings are possible: its first line has a whole row's cells, and a later line is a valid row, types included. Any other cell of several lines is accepted.
+A review found a hidden row with a quoted separator, so each line is read both with its quotes and without.
 
-**Test.** `test_an_import_does_not_succeed_without_the_rows_between_stray_quotes` is expected to fail. It accepts all three rows, or a refusal with none.
+**Test.** `a_row_that_could_mean_two_things_is_refused` fails without the fix.
+
+**Cost.** A real cell is refused if it reads as rows too. That takes a narrow table of texts, as with `key,note` and a note whose second line has a comma. Such a file must be NDJSON. Accepting it would bring the bug back, since the bytes are the same.

@@ -1,4 +1,4 @@
-# K45: one endpoint's wrong denial is believed if no other answers (open)
+# K45: one endpoint's wrong denial was believed if no other answered
 
 **Found.** The journal admitted it, in [H26](H26.md) and [the entry on a busy store](../busy-store.md).
 
@@ -6,6 +6,14 @@
 
 **Cause.** From outside, the first looks just like a store with one endpoint left, and the second like a busy store.
 
-**Still open.** No fix was tried. Requiring a second denial would keep a store with one endpoint left from ever saying that an object is missing, so no cluster could start on it. Copying large requests sooner overloaded a busy store.
+**Fix.** If a store has several endpoints, a denial that no second one confirms is a transient error, `Doubted`. Requiring two everywhere would keep a cluster from starting on one endpoint.
+So those who give up no data still believe it: a first claim, a probe, the audit, and a lookup, which only answers `retry`.
 
-**Test.** `a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen`, in `crates/snapshot/src/backend/failover.rs`, is expected to fail.
+When a large request is late, a sample of 1 MB goes through the next endpoint. The request is copied once it has had twice the time that the sample suggests. A busy store is slow for the sample too, so it gets no copies.
+
+A review found that `Doubted` brought [L33](L33.md) back while one endpoint was down, since a search stopped at the doubted object. Searches now pass over it, and wait only if they find nothing elsewhere.
+
+**Test.** `a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen`, `a_sample_tells_a_gateway_that_hangs_from_a_busy_store` and `an_object_that_may_be_lost_delays_only_its_own_values` fail without their fixes.
+In the second, 70 MB get past a hung endpoint in 9 s instead of 74 s, and 96 clients of a busy store upload once each. That is a model with a paused clock. It was not measured on a real store.
+
+**Cost.** With one endpoint left, a recovery that needs an object that is really lost waits instead of stopping. A late upload leaves the object `write-test-sample`.

@@ -13,4 +13,6 @@ It stores the object again if that is damaged. If both tables are gone, the segm
 
 **Cost.** One more request for each object, and about 4% more bytes for a large one. The pace is the same, so a round takes that much longer.
 
-**Still open.** A round over 100 GB still takes about four hours, and commits go on meanwhile. A worker that restarts begins at a random object.
+**Still open.** A round over 100 GB still takes about four hours, and commits go on meanwhile. No scrub can close that gap, since an object can be damaged just after it was read. A quicker one only trades the store's bandwidth for a shorter gap, so the pace stays.
+What can change is the harm. Since [L33](L33.md), unnoticed damage to large values and replies costs no later commit. For rows it still does, if it is beyond the parity and the owner dies first. L33's test that is expected to fail shows that.
+A worker that restarts begins at a random object, so every object is as likely to be next.

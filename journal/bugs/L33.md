@@ -20,8 +20,31 @@ All three fail without the fix. The case on real processes passed 7 of 7 times, 
 
 **Cost.** While an object is lost, its owner reads the affected partitions' IDs and indexes again after each checkpoint, at the scrub's pace. A backup holds the surviving part of a damaged object in memory. A lookup computes a block's checksum once more.
 
-**Still open.** The second has a test that is expected to fail, `a_lost_object_of_replies_does_not_stop_a_recovery`. The others follow from reading the code.
+## Replies, backups, exports and merges
 
-- A backup, and an export that includes a lost value, fail until every lost value is overwritten or deleted. A lost reply fails backups until it expires.
-- A lost object of replies also has the hashes of their IDs, so it still stops a recovery. Going on without them could run a call twice. So does one of rows or sorted maps, indexes included, that no worker has in memory.
-- Until the object is replaced, merges that include it still fail, so the store can grow.
+**Seen.** Three things were left. A lost object of replies stopped all calls until it was put back, since it also had the hashes of their IDs. A lost value failed every backup and export, so later commits had no copy. And merges that included the object failed for ever.
+
+**Fix.**
+
+- An owner that learns of lost replies stores those that it has in memory, and the hashes of all its IDs, as *spare IDs* (`lost_ids.rs`). Only the lost IDs then get `retry`, also after restarts and moves.
+- If only a segment's hashes are lost, a load computes them from its replies.
+- If replies were lost while no owner ran, the partition loads all the same. It asks the store about each ID that could be among them, and that ID gets `retry`. The log says which calls a replay runs, so replays are not affected.
+  A standby's load accepts only a loss that an owner has recorded, since its checkpoint may just have been cleaned away.
+- Once a merge has failed on an object, merges go on above it. So it is still reported once, which the first attempt had lost.
+- An export prints every other entity, names those that it leaves out, and fails.
+- A backup stores all the rest, with the lost object as it is, and then fails. `restore` takes it only by its number. Pruning keeps the last backup that lacks nothing.
+
+Leaving the lost segment out of a backup was rejected: the restored cluster would export an older value, or the default, as if it were right. So was exiting with 0, since a script would take the backup for whole.
+
+**Test.** `merges_go_on_above_a_lost_object`, `a_backup_has_what_is_left_of_a_lost_object_and_replaces_no_whole_one` and, on real processes, `later_commits_reach_exports_and_backups_while_a_value_is_lost` fail without their fixes. `a_lost_object_of_replies_does_not_stop_a_recovery` was expected to fail before.
+`a_loss_that_memory_cannot_make_good_refuses_only_its_own_ids_until_it_is_put_back` replaces two tests which required that all calls stop. `replies_that_are_lost_while_no_worker_runs_cost_no_state_and_run_no_call_again` failed on a first version, in which a load's wrapper dropped the mark of a recovery.
+
+**Cost.** Spare IDs take five or eight bytes for each ID of an affected partition, and stay. A store that has them, and a backup that lacks something, cannot be read by fb3f8a36.
+
+**Limits.** While an object is lost, `purge` fails and names it, and each backup is reported as incomplete. Nothing ends that for lost replies that never expire, except putting them back.
+
+**Still open.** Both cases need the loss to come while no worker has the partition in memory, or just before its owner dies.
+
+- A lost object of rows or sorted maps, indexes included, stops a recovery. Nothing else records which keys it had, so any older row of that partition could be stale, and a replay may need it.
+  Serving only the rows that were written later would need an engine in which any read can fail. That was not tried. `lost_rows_that_no_worker_has_in_memory_cost_no_later_row` is expected to fail.
+- After such a loss of replies, every new ID that could be one of them gets `retry`. Nothing that survives tells the two apart, so running it could run a call twice.

@@ -16,4 +16,13 @@ Leader epochs in the request IDs would let the feeder go on by itself. But those
 
 A first remedy, to go on from the cursor under a new name, failed its review: the cursor is a little behind, so other partitions' messages ran twice.
 
-**Still open.** Nothing is compared for a partition whose last message Kafka has deleted, or that has had no message since a cursor of fb3f8a36. A feeder whose cursor is from before the lost messages does not notice either. New messages at offsets that have run are refused with `id_reused`, or count as run if they are equal.
+**A second fix.** A feeder whose cursor was older than the lost messages, or gone, still took new messages for them. So did the documented way to go on. Now the cluster keeps the knowledge instead of the cursor.
+Each message first *claims* its offset, with a call that changes nothing and names a hash of its time, key and value (`intake/offsets.rs`). The first claim wins, and that message keeps the ID of its offset. Any other gets an ID with its hash.
+Putting the hash into every ID would have run all of fb3f8a36's messages again. One claim for each leader epoch would be cheaper, but cannot say which offsets a second feeder is about to use.
+
+`a_message_runs_although_a_lost_one_had_its_offset` puts an old copy of Kafka's folders back, and publishes an equal and a different message. Without `--id`, each message now costs two calls and two stored replies.
+
+**Still open. No fix is possible.** A message that fb3f8a36 ran has no claim, and its reply does not record the message's time. So an equal message at its offset looks exactly like it, and counts as run. A different one is refused with `id_reused`.
+`a_message_runs_although_an_earlier_release_ran_an_equal_one_at_its_offset` is expected to fail.
+
+**Limits.** A cursor cannot notice that a partition has gone back if Kafka has deleted exactly the messages before it, or if the cursor is of fb3f8a36 and the partition has had no message since. Removing the cursor file is always safe.

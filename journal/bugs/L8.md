@@ -11,8 +11,8 @@ A worker whose compaction meets a damaged object saves those stacks again in the
 An audit reads no segments, so damage that left an object's size as it was still went unnoticed. Now each owner scrubs its segments, round after round. It stores a damaged object again if [its parity](H33.md) can repair it.
 Otherwise it saves the affected stacks again from memory. If a load would need them, the cluster drains until that checkpoint is announced or the object is put back. An object in which any read has met damage is scrubbed next.
 
-**Test.** `what_the_store_loses_is_saved_again_from_memory`, `an_object_that_compaction_finds_damaged_is_saved_again_from_memory` and `a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back`, in `testing/apps/rogue/tests/containment/agreement.rs`.
-For the scrub, `damage_that_nobody_reads_is_repaired_or_saved_again` and `damage_that_memory_cannot_make_good_stops_calls_until_it_is_put_back` there, and `crates/snapshot/tests/snapshots/repair.rs`.
+**Test.** `what_the_store_loses_is_saved_again_from_memory` and `an_object_that_compaction_finds_damaged_is_saved_again_from_memory`, in `testing/apps/rogue/tests/containment/agreement.rs`.
+For the scrub, `damage_that_nobody_reads_is_repaired_or_saved_again` there, and `crates/snapshot/tests/snapshots/repair.rs`.
 The simulator raises false alarms, so that stacks of every kind are saved again under all its faults. It fails on any alarm that it did not raise.
 
 **Cost.** One more listing and one more read of each manifest for each trim, which is at most every 2 s. Two fields in the epoch status, in protocol 2. A compaction no longer asserts that its inputs are still in place.
@@ -20,7 +20,7 @@ The scrub makes up to 20 requests and reads up to 8 MB a second in the whole clu
 
 **Limits.** The store can be damaged just after any check, and no check can read all of it at once. So calls are confirmed until the next audit, or until the scrub gets there: 5 s for a small state, and about four hours for 100 GB.
 Damage that is beyond the parity, and is followed by the loss of its owner within that time, needs a backup. Checking each object before a trim would not help, since it can be damaged afterwards. The scrub does not read the parity itself.
-Each view begins a new scrub, so a few calls can commit before it finds the same damage again. Memory has only the hashes of old replies, so the loss of those hashes in the store drains the cluster until they are put back.
+Each view begins a new scrub, so a few calls can commit before it finds the same damage again. Memory has only the hashes of old replies, so their loss drained the cluster until [L33](L33.md) had those saved too.
 
 **Attacked.** An independent check tried the tests above three times with all their clusters on one core, and they passed. It only read the audit, and found no way for an incomplete listing to raise a false alarm.
 A second check took the store away for 7 s, which raised no alarm. It ruined one worker's objects and then killed the other worker. With the state in memory, all 682 later calls survived a crash.

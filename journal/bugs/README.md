@@ -129,7 +129,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W75](W75.md) | Records with an empty `id` ran only once | fixed |
 | [W76](W76.md) | A purge leaves a dropped field's value in an index's note | fixed |
 | [W77](W77.md) | A cursor from before a topic's first event passed over an accepted loss | fixed |
-| [W78](W78.md) | `--until` trusted dates that were wrong | partly fixed |
+| [W78](W78.md) | `--until` trusted dates that were wrong | fixed |
 | [W79](W79.md) | A call through `self` changed values, and passed some that broke their hints | fixed |
 | [W80](W80.md) | Bytes in a `dict` for a model arrived as their base64 text | fixed |
 | [W81](W81.md) | A model's unset members arrived as set | fixed |
@@ -140,6 +140,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W86](W86.md) | A purged event was served from its repeat | fixed |
 | [W87](W87.md) | A second purge left the keys of a dropped type | fixed |
 | [W88](W88.md) | `upgrade --check` passed on an old checkpoint | fixed |
+| [W89](W89.md) | `import` called a committed row malformed, and ran it again once it was fixed | fixed |
+| [W90](W90.md) | `import` ran an aborted row again after it was respelled | fixed |
 | [W93](W93.md) | A slow call was set aside after one interruption | fixed |
 
 ## Security
@@ -242,6 +244,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H80](H80.md) | A loop behind another entity's abort restarted a worker | fixed |
 | [H81](H81.md) | An interrupted `upgrade --dir` stopped the cluster | fixed |
 | [H82](H82.md) | Actions and upgrades stopped after the certificate authority was replaced | fixed |
+| [H83](H83.md) | `upgrade` waited silently beside an old `drain` | fixed |
 
 ## Other broken promises
 
@@ -298,7 +301,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | partly fixed |
-| [K10](K10.md) | `import` left out rows and succeeded | open |
+| [K10](K10.md) | `import` left out rows and succeeded | fixed |
 | [K11](K11.md) | An aborted call's change to a global stayed | partly fixed |
 | [K11 in Rust](K11-rust.md) | An aborted call's change to a static stays | open |
 | [K12](K12.md) | An upgrade changed what stored data means | partly fixed |
@@ -311,7 +314,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K18](K18.md) | `--accept-replay-through` changes final replies | partly fixed |
 | [K19](K19.md) | `too_deep` depended on what had run before | fixed |
 | [K20](K20-python.md) | Declarations that Python did not enforce | partly fixed |
-| [K21](K21.md) | Files and addresses that do not name their cluster | open |
+| [K21](K21.md) | Files and addresses that do not name their cluster | partly fixed |
 | [K22](K22.md) | The bundled Ceph was open, even with credentials | partly fixed |
 | [K23](K23.md) | One token could stall the calls of others, or get them refused | partly fixed |
 | [K24](K24.md) | A client's argument can stall others | partly fixed |
@@ -329,7 +332,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
 | [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | partly fixed |
-| [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | open |
+| [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | fixed |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
 | [K47](K47.md) | A very slow conversion, or a huge note of an index | fixed |
 | [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | fixed |

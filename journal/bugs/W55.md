@@ -24,4 +24,8 @@ An import of fb3f8a36 has no notes. For rows that are not noted, the run asks wh
 
 **Cost.** A new row takes two requests instead of one, or 18 in a file of up to 1,000 rows, and 52 stored bytes. The file is copied and read twice. Several files can no longer share a name without `--id`.
 
-**Still open.** The IDs of fb3f8a36 cannot be listed. So a row that it ran, and that is edited or retyped before this release first reads the file, still runs again. With `--id`, a row whose ID a spreadsheet has changed is a new row.
+**Rows of fb3f8a36.** A row that it ran, and that was edited before this release first read the file, still ran again. No gateway can list IDs, but the store keeps replies sorted by them. So with `--dir`, a run that finds no notes lists its name's IDs in a fresh checkpoint.
+`a_row_that_an_earlier_release_ran_is_neither_run_again_nor_called_malformed` fails without that. It costs each new name a checkpoint, and a read of the indexes of all replies.
+A review found that this listing failed after any loss of replies, and waited for ever for a user who may not read the store. It now passes over lost replies, and only the folder's owner makes it.
+
+**Still open.** Through `--gateways`, or as another user, such an edited row still runs again. For a changed `--id`, see [K9](K9.md).

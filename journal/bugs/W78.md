@@ -13,4 +13,7 @@ Also, backups that are taken while the time stands still share one date, so `--u
 
 **Cost.** A paused backup waits for one more checkpoint.
 
-**Still open.** A backup that is the only one of a standstill is not known as such. `--until` takes it for the 10 s after its date.
+**A second fix.** A backup that was the only one of a standstill was not known as such. The command now marks it in its index, which then has format 3, and `--until` passes over it.
+`a_moment_never_finds_the_only_backup_of_a_standstill` fails without that. No test makes the command itself meet a standstill.
+
+**Limits.** The backups of fb3f8a36 have no mark, so only their equal dates show a standstill.
