@@ -341,8 +341,7 @@ fn later_commits_reach_exports_and_backups_while_a_value_is_lost() {
         spawn(&["export", "--dir", &site, "--entity", "wallet"]).wait_with_output().unwrap();
     let [lines, said] = [export.stdout, export.stderr].map(|it| String::from_utf8(it).unwrap());
     assert!(!export.status.success() && said.contains("wallet/ada is left out"), "{said}");
-    let profiles =
-        lines.lines().map(|it| it.parse::<Value>().unwrap()["fields"]["profile"].clone());
+    let profiles = lines.lines().map(|it| crate::export::profile(&it.parse().unwrap()).clone());
     assert!(profiles.eq(["bo", "cy"].map(|it| it.repeat(1000))));
 
     let away = tempfile::tempdir().unwrap();

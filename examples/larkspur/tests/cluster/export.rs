@@ -45,7 +45,7 @@ fn export(command: &mut Command) -> Entities {
 }
 
 /// The Python version has another name for the field.
-fn profile(wallet: &Value) -> &Value {
+pub(crate) fn profile(wallet: &Value) -> &Value {
     wallet["fields"].get("about").unwrap_or(&wallet["fields"]["profile"])
 }
 
