@@ -29,6 +29,17 @@ fn a_service_that_fails_requests_at_random_evicts_nobody() {
     }
 }
 
+/// Every worker fails most of its probes. One passes none for half a minute, and one never fails for long.
+#[test]
+fn a_worker_that_is_only_lucky_with_a_failing_log_gets_nobody_evicted() {
+    let mut rig = Rig::running(9);
+    for round in 1..120 {
+        let gap = |worker| [120, 8].get(worker).copied().unwrap_or(32);
+        let lost = Vec::from_iter((0..9).filter(|it| round % gap(*it) > 0));
+        assert_eq!(flake(&mut rig, Log, 0, round, &lost), 0);
+    }
+}
+
 #[test]
 fn a_store_that_answers_each_worker_in_turn_evicts_nobody() {
     for (turn, has_saved) in [(5000, None), (5000, Some(false)), (20_000, Some(false))] {

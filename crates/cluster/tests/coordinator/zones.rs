@@ -106,6 +106,22 @@ fn a_zone_that_is_cut_off_machine_by_machine_takes_only_its_own_workers() {
     assert!(wrong.is_empty(), "{} of 120 orders: {wrong:?}", wrong.len());
 }
 
+/// A known issue: see `journal/bugs/K33.md`.
+#[test]
+#[should_panic(expected = "a healthy zone has gone")]
+fn a_zone_that_loses_the_others_seconds_apart_takes_only_its_own_workers() {
+    for zone in [0, 1] {
+        let (mut rig, healthy) = (small_rig(), [1 - zone, 2]);
+        let workers = |zone| Vec::from_iter((zone..12).step_by(3).map(Node::Worker));
+        for other in healthy {
+            rig.separate(&workers(zone), &workers(other));
+            rig.run(4000);
+            let kept = rig.members().into_iter().filter(|it| healthy.contains(&(it % 3)));
+            assert_eq!(kept.count(), 8, "a healthy zone has gone");
+        }
+    }
+}
+
 #[test]
 fn one_of_two_zones_goes_if_only_the_links_between_them_stay_broken() {
     let mut rig = small_rig();
