@@ -539,7 +539,7 @@ The last trace showed the second bug above, which we first took for the whole ca
 The fourth, 17180149479 `--deletions`, has the same cause, and fails on both ddd5a903 and d97b8288. We left that wait in place, since a purge that overrode it would delete what standbys are loading.
 In a fifth, 4208348 `--flaky` on d97b8288, **a log that was flaky for everyone caused an eviction.** We did not trace it.
 
-**Seed 188 of `--indexes` hid no bug,** and [its lighter workload](indexes.md#checks) stays. With the old one, epochs of one record and a bound of 5 ms on unsaved work let the cluster read about five records a second.
+**Seed 188 of `--indexes` hid no bug,** and [its lighter workload](indexes.md#checks) stayed until [B39](bugs/B39.md). With the old one, epochs of one record and a bound of 5 ms on unsaved work let the cluster read about five records a second.
 The clients repeat without backing off, and had left 370 in the log. The seed passed with more time, and also with clients that back off. The new workload has the same calls and checks, and two thirds of the seeds still send a record for each.
 With that draw forced, 1 of 490 seeds failed. It is 397, in which input is screened as well, and about 100 records queue. It passed in the same two ways.
 

@@ -17,3 +17,4 @@ We also cut off a zone of six real workers with firewall rules, one machine ever
 **Cost.** If only the links between two zones fail, commits pause for 2.6 s instead of 0.9 s.
 
 **Still open.** If a zone has lost one other zone for over 2.55 s and still reaches the third, nothing shows which of the two is at fault, and commits must go on. Either may be evicted.
+The same broken links begin the loss of either zone, so any rule is wrong for one of the two. `a_zone_that_loses_the_others_seconds_apart_takes_only_its_own_workers` tries both, and is expected to fail.

@@ -10,4 +10,8 @@
 
 **Test.** `a_single_slow_part_evicts_nobody`.
 
-**Still open.** The only bound on a part is its worker's limit on unsaved writes, and all workers may store that much at once. We did not repeat the load.
+On one machine, four workers wrote 9 MB in 6 s to a store that took 300 kB a second. Their checkpoints took 3, 26 and 10 s, and nobody was evicted. We did not repeat the load on separate machines.
+
+**Still open.** The only bound on a part is its worker's limit on unsaved writes, and all workers may store that much at once. An upload that is slower than 400 kB a second is begun again after a minute or more, so such a part may never be stored.
+Smaller parts would stop commits on [a partly slow store](K32.md). Timeouts that grow would wait for minutes on a connection that an outage has left hanging. We built neither. The fix to try is to time an upload by its progress.
+`an_upload_that_keeps_advancing_is_not_begun_again_for_ever` is expected to fail.

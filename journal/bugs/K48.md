@@ -10,7 +10,8 @@
 A witness that has lately failed for over half of the time now counts for a quarter of its span. Only the first 3 s of a failure count towards that, so an outage for all does not weaken the witnesses after it.
 Evictions for [slow objects](K32.md) had another cause.
 
-**Test.** `a_log_that_nearly_always_fails_evicts_nobody` has that seed, and 24 more with links that are down 92 to 95% of the time.
+**Test.** `a_worker_that_is_only_lucky_with_a_failing_log_gets_nobody_evicted`. The seed itself passes or fails by chance. Of 600 seeds with links that are down 88 to 95% of the time, one failed without the fix, and none with it.
+`a_log_that_nearly_always_fails_evicts_nobody` runs 25 such seeds.
 
 **Cost.** While a service fails for everyone most of the time, a worker that has really lost it goes up to four times later.
 

@@ -479,6 +479,18 @@ mod tests {
         assert_eq!(outcomes, [(96, 6), (96, 13), (96, 26), (96, 56)]);
     }
 
+    /// A known issue: see `journal/bugs/K43.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "not stored in an hour")]
+    async fn an_upload_that_keeps_advancing_is_not_begun_again_for_ever() {
+        let (store, start) =
+            (failover(&[SOUND]).with_patience(Duration::from_secs(60)), Instant::now());
+        let upload = |_| sleep(Duration::from_secs(200)).map(Ok).boxed();
+        while store.hedged_request(70_000_000, upload).await.is_err() {
+            assert!(start.elapsed().as_secs() < 3600, "not stored in an hour");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_large_object_gets_past_frozen_gateways() {
         let (store, start) = (failover(&[FROZEN, FROZEN, DEAD, SOUND]), Instant::now());
