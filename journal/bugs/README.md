@@ -3,7 +3,7 @@
 Independent checks found these bugs in commits 3d6868b, cd38d0cb and fb3f8a36, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
 A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, and the README then lists what is left as a [known issue](../../README.md#known-issues). A paragraph **Limits** says where a fix ends without breaking a promise.
 
-[What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own. Leads are listed by area: [clients](leads-clients.md), [engine](leads-engine.md), [log](leads-log.md), [python](leads-python.md), [snapshots](leads-snapshots.md).
+[What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own. Leads are listed by area: [clients](leads-clients.md), [cluster](leads-cluster.md), [engine](leads-engine.md), [log](leads-log.md), [python](leads-python.md), [snapshots](leads-snapshots.md).
 
 ## Lost data
 
@@ -336,7 +336,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | fixed |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
 | [K47](K47.md) | A very slow conversion, or a huge note of an index | fixed |
-| [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | fixed |
+| [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | partly fixed |
 | [K49](K49.md) | Quick kills start screening | partly fixed |
 | [K53](K53.md) | A read whose keys keep changing starves beside heavy writes | partly fixed |
 | [K54](K54.md) | The Python client slowed a function's calls behind 20,000 stuck ones | partly fixed |

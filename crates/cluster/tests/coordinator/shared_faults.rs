@@ -61,6 +61,14 @@ fn a_worker_that_has_lost_a_service_goes_although_that_is_flaky_for_the_others()
     }
 }
 
+/// A known issue: see `journal/bugs/K48.md`.
+#[test]
+#[should_panic(expected = "it was evicted")]
+fn a_worker_that_is_only_unlucky_with_a_flaky_log_stays() {
+    let mut rig = Rig::running(8);
+    assert!((0..56).all(|round| flake(&mut rig, Log, 30, round, &[7]) == 0), "it was evicted");
+}
+
 #[test]
 fn the_only_worker_that_keeps_a_service_takes_over_within_30_seconds() {
     for service in [Log, Store] {

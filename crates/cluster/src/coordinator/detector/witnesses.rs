@@ -8,8 +8,8 @@
 //!
 //! If fewer than half of the workers are witnesses, the span must be longer in proportion, since among
 //! many workers a few are always lucky. In the end one witness is enough, because the cluster must
-//! go on while one worker can. But one that itself fails most of the time could hardly go on, and is the
-//! likeliest to be only lucky. So only a quarter of its span counts.
+//! go on while one worker can. But one that itself fails much of the time could hardly go on, and is the
+//! likeliest to be only lucky. So as little as a quarter of its span counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -195,6 +195,7 @@ impl History {
             let within = failure.end.saturating_sub(failure.start.max(start));
             if within > (now - start).mul_f32(slack) { failure.end } else { start }
         });
-        if self.flakiness > 0.5 { (now - start) / 4 } else { now - start }
+        // One outage stays below a quarter.
+        (now - start).div_f64(f64::from(20.0 * self.flakiness - 4.0).clamp(1.0, 4.0))
     }
 }
