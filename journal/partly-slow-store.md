@@ -38,7 +38,9 @@ Those rules kept a worker whose uploads hang, and whose tests pass, for 150 s in
 | Evict as soon as input has stopped. | Not built. A partly slow store stops a heavy load too, so healthy workers would go just when a new view costs most. |
 | **A peer tries many other names.** | Chosen. A slow machine of the store holds a share of all names, and never just one. |
 
-A member that makes the large test, and is not late itself, also writes and reads the 256 small test objects, 16 at a time. It stops at the first that takes 2 s.
+A member that makes the large test, and is not late itself, also writes and reads the 256 small test objects, eight at a time. It stops at the first that takes 2 s.
+A review found that this passed a store whose slow names take 20 kB a second, and healthy workers went again. So each name must first take a sixteenth of the late part, up to 256 KiB, at the rate that the large test demands.
+`a_survey_finds_a_name_that_is_slow_only_by_the_byte` tests that.
 If all are prompt, a lone late worker goes after 14 s, as it used to. A minority on several machines goes after 20 s, plus 3 s for each 10 MiB of a part, provided that no member has failed a large test.
 We first left that proviso out, and three tests of a busy store failed: small objects are prompt there too.
 
@@ -59,7 +61,8 @@ At the end of the last run we killed all workers. Commits resumed 5.6 s after th
 
 - A longer outage of the store puts more into the log and into the next recovery, and makes the next checkpoint larger. A part is still bounded only by its worker's limit on unsaved writes ([K43](bugs/K43.md)).
 - A survey misses a slow part that has 2% of the names once in 180 times, and one that has 0.3% about half of the time. That costs one eviction.
-- While a part of the store is slow, a worker whose uploads hang in a way that no test shows goes after 150 s. Backups and drains wait meanwhile, and so do calls if memory fills.
+- A survey writes up to 64 MiB. For a part of tens of megabytes each write gets under 100 ms, so a sound store with much latency can fail it.
+- While surveys fail, a worker whose uploads hang in a way that no test shows goes after 150 s. Backups and drains wait meanwhile, and so do calls if memory fills.
 - A recovery that needs a slow object waits for it, and may cost one eviction.
 - A trim still waits for a listing of the whole store. If each of 67 pages takes 25 s, the log grows for half an hour.
 - The rate of a redo is from one run on one machine. We did not repeat the sale on separate machines, or on Ceph.

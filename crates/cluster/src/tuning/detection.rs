@@ -111,6 +111,14 @@ impl Detection {
         Duration::from_secs(bytes / self.min_save_rate)
     }
 
+    /// The size and the timeout of each write of a survey. A name that passes would have taken the late part in time.
+    pub fn survey_test(&self, part_bytes: u64) -> (u64, Duration) {
+        let bytes =
+            (part_bytes / 16).clamp(self.test_bytes as u64, self.max_large_test_bytes / 128);
+        let share = bytes as f64 / part_bytes.max(1) as f64;
+        (bytes, (self.blocking + self.save_allowance(part_bytes)).mul_f64(share).min(self.overdue))
+    }
+
     /// The size and the timeout of the test for a late part. A test that is smaller must have the same rate.
     pub fn large_test(&self, part_bytes: u64) -> (u64, Duration) {
         let bytes = part_bytes.min(self.max_large_test_bytes);

@@ -226,8 +226,8 @@ impl HealthReporter {
         });
     }
 
-    /// Runs `survey` whenever many names of the store must be tried. It returns whether all were prompt.
-    pub(crate) fn survey_store_with<F>(&self, survey: impl Fn() -> F + Send + 'static)
+    /// Runs `survey` whenever many names must be tried for a late part of some size. It returns whether all were prompt.
+    pub(crate) fn survey_store_with<F>(&self, survey: impl Fn(u64) -> F + Send + 'static)
     where
         F: Future<Output = bool> + Send + 'static,
     {
@@ -235,7 +235,8 @@ impl HealthReporter {
         self.runtime.spawn(async move {
             loop {
                 shared.survey_is_due.notified().await;
-                let passed = survey().await;
+                let part_bytes = *shared.large_tests.borrow();
+                let passed = survey(part_bytes).await;
                 tracing::info!(
                     passed,
                     "tried many names, to see whether all of the store is prompt"

@@ -14,7 +14,7 @@ use super::Storage;
 const TEST_OBJECT: &str = "write-test";
 const SMALL: usize = TUNING.detection.test_bytes;
 /// How many names a survey tries at a time.
-const SURVEY_WIDTH: usize = 16;
+const SURVEY_WIDTH: usize = 8;
 
 impl Storage {
     /// Returns a probe that checks whether the store answers at all. `store` must be a separate
@@ -60,26 +60,34 @@ impl Storage {
         }
     }
 
-    /// Returns a test of all 256 small objects, which fails as soon as one is late. It misses a slow part
-    /// of the store that has 2% of all names in one case of 180.
+    /// Returns a [`survey`] for a late part of some size. `store` must be a client of its own.
     pub(in crate::worker) fn survey(
         &self,
         store: Arc<dyn ObjectStore>,
-    ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
+    ) -> impl Fn(u64) -> BoxFuture<'static, bool> + Send + use<> {
         let runtime = self.inbox.runtime().clone();
-        move || {
-            let store = Arc::clone(&store);
-            let tests = stream::iter(0..=u8::MAX).map(move |number| {
-                let (store, name) = (Arc::clone(&store), small_name(number));
-                async move {
-                    let testing = write_and_read(&*store, &*store, &name, SMALL);
-                    timeout(TUNING.detection.overdue, testing).await == Ok(true)
-                }
-            });
-            let testing = runtime.spawn(tests.buffer_unordered(SURVEY_WIDTH).all(ready));
+        move |part_bytes| {
+            let testing = runtime.spawn(survey(Arc::clone(&store), part_bytes));
             AbortOnDropHandle::new(testing).map(|passed| passed.unwrap_or(false)).boxed()
         }
     }
+}
+
+/// Tests 256 names, and fails as soon as one is slow enough to explain a late part of this size. It misses a
+/// slow part of the store that has 2% of all names in one case of 180.
+async fn survey(store: Arc<dyn ObjectStore>, part_bytes: u64) -> bool {
+    let (bytes, limit) = TUNING.detection.survey_test(part_bytes);
+    let tests = stream::iter(0..=u8::MAX).map(move |number| {
+        let (store, name) = (Arc::clone(&store), small_name(number));
+        async move {
+            let sample = timeout(limit, store.put(&name, vec![0; bytes as usize].into())).await;
+            // This also makes the object small again.
+            let testing = write_and_read(&*store, &*store, &name, SMALL);
+            matches!(sample, Ok(Ok(())))
+                && timeout(TUNING.detection.overdue, testing).await == Ok(true)
+        }
+    });
+    tests.buffer_unordered(SURVEY_WIDTH).all(ready).await
 }
 
 fn small_name(number: u8) -> String {
@@ -94,4 +102,55 @@ async fn write_and_read(
 ) -> bool {
     writer.put(name, vec![0; bytes.max(SMALL)].into()).await.is_ok()
         && reader.get(name, Part::Last(SMALL as u64)).await.is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use epochwright_snapshot::{Error, Listed, MemoryStore};
+
+    use super::*;
+
+    /// One name takes only so many bytes a second.
+    struct Narrow(MemoryStore, f64);
+
+    #[async_trait::async_trait]
+    impl ObjectStore for Narrow {
+        async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+            if name == small_name(200) {
+                tokio::time::sleep(Duration::from_secs_f64(bytes.len() as f64 / self.1)).await;
+            }
+            self.0.put(name, bytes).await
+        }
+
+        async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+            self.0.get(name, part).await
+        }
+
+        async fn list(&self) -> Result<Vec<Listed>, Error> {
+            self.0.list().await
+        }
+
+        async fn delete(&self, name: &str) -> Result<(), Error> {
+            self.0.delete(name).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_survey_finds_a_name_that_is_slow_only_by_the_byte() {
+        for part_bytes in [10_000, 100_000, 1 << 20, 70 << 20] {
+            for (seconds, is_prompt) in [(1.0, true), (14.0, false)] {
+                let store = Arc::new(Narrow(MemoryStore::default(), part_bytes as f64 / seconds));
+                assert_eq!(
+                    survey(store.clone(), part_bytes).await,
+                    is_prompt,
+                    "{part_bytes} bytes"
+                );
+                let left = store.list().await.unwrap();
+                assert!(left.iter().all(|it| it.bytes == SMALL as u64));
+            }
+        }
+    }
 }
