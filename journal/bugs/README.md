@@ -245,6 +245,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H81](H81.md) | An interrupted `upgrade --dir` stopped the cluster | fixed |
 | [H82](H82.md) | Actions and upgrades stopped after the certificate authority was replaced | fixed |
 | [H83](H83.md) | `upgrade` waited silently beside an old `drain` | fixed |
+| [H86](H86.md) | A stalled reader of standard error stops commits | open |
 
 ## Other broken promises
 

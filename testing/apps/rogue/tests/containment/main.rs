@@ -11,4 +11,5 @@ mod reads;
 mod replays;
 mod rig;
 mod slow_calls;
+mod stalled_stderr;
 mod wrong_clock;

@@ -1,0 +1,60 @@
+//! A worker whose standard error is a pipe that nobody reads.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::{Duration, Instant};
+
+use nix::sys::stat::Mode;
+use serde_json::json;
+
+use crate::rig::{Rig, Started, eventually, line};
+
+/// Returns whether a call committed within 30 s of a failover, and all that the worker logged.
+fn fail_over_to_a_worker_that_cannot_log() -> (bool, String) {
+    let rig = Rig::start(2);
+    rig.cluster.kill("worker-0").unwrap();
+    rig.client.await_workers(1);
+    let path = &rig.process("worker-0").log_file;
+    fs::remove_file(path).unwrap();
+    nix::unistd::mkfifo(std::path::Path::new(path), Mode::S_IRWXU).unwrap();
+    let mut options = File::options();
+    let mut pipe =
+        options.read(true).write(true).custom_flags(nix::libc::O_NONBLOCK).open(path).unwrap();
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    rig.client.await_workers(2);
+    // A failed test reads the logs to their end.
+    fs::remove_file(path).unwrap();
+    rig.client.call("first", "a", "add");
+
+    while pipe.write(b"\n").is_ok() {}
+    rig.cluster.kill("worker-1").unwrap();
+    rig.client.await_workers(1);
+    let (call, began) = ([line("second", "a", "add", json!({}))], Instant::now());
+    let mut has_committed = false;
+    while !has_committed && began.elapsed() < Duration::from_secs(30) {
+        has_committed = rig.client.attempt(&call).is_some();
+    }
+    let mut log = Vec::new();
+    eventually("a commit", || {
+        let replies = rig.client.attempt(&call);
+        pipe.read_to_end(&mut log).unwrap_err();
+        replies
+    });
+    (has_committed, String::from_utf8_lossy(&log).trim().into())
+}
+
+#[test]
+#[ignore = "slow: waits for 30 s"]
+fn a_worker_that_waits_to_log_does_not_restart() {
+    let (_, log) = fail_over_to_a_worker_that_cannot_log();
+    assert_eq!(log.matches("worker: listening").count(), 1);
+}
+
+/// A known issue: see `journal/bugs/H86.md`.
+#[test]
+#[ignore = "slow: waits for 30 s"]
+#[should_panic(expected = "commits wait for the reader")]
+fn a_worker_that_cannot_log_goes_on_committing() {
+    assert!(fail_over_to_a_worker_that_cannot_log().0, "commits wait for the reader");
+}
