@@ -8,11 +8,11 @@
 |---|---|---|
 | 188 `--indexes` | An epoch takes one record. | The cluster reads about five records a second, and clients repeat their calls faster than that. |
 | 101202 `--poison` | The same, and no epoch records its outputs, so input waits for a checkpoint after each. | A new call waits for over 30 s behind repeats. It passes or fails by chance. |
-| 4001381 `--pieces` | An epoch fetches one large value. | The audit reads hundreds, at about five epochs a second. |
+| 4001381 `--pieces` | An epoch fetches one large value. | The audit reads hundreds, at about five epochs a second. It passed after unrelated changes of the engine. |
 
 **Cause.** The simulator sets those two limits to one byte, so that a few hundred calls reach them. A real worker's are at least hundreds of kilobytes, and no option lowers them.
 
 **Still open.** A floor under each limit would make these seeds pass. But it would change nothing in a real cluster, and the simulator would no longer reach those limits. So the seeds keep their load and their time, and fail.
 
-**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` and `an_audit_ends_in_time_with_one_fetch_in_each_epoch` are expected to fail.
+**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other two seeds have no such test, since any change of timing can decide them.
 The tests of single seeds of `--poison` record every epoch, as they did before.

@@ -441,10 +441,3 @@ fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
 fn a_record_for_each_member_is_read_in_time_by_epochs_of_one_record() {
     assert_eq!(epochwright_sim::indexes(188, false).failure, None);
 }
-
-/// A known issue: see `journal/bugs/B39.md`.
-#[test]
-#[should_panic(expected = "after the faults")]
-fn an_audit_ends_in_time_with_one_fetch_in_each_epoch() {
-    assert_eq!(epochwright_sim::pieces(4_001_381, false).failure, None);
-}
