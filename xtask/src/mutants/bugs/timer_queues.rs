@@ -13,7 +13,7 @@ pub(super) const AREA: Area = Area {
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "every epoch starts the oldest timers, though they are shed again and again",
-        edits: &[("engine/src/epoch/timer_quota.rs", "if shed > 0 {", "if false {")],
+        edits: &[("engine/src/epoch/timer_quota.rs", "if shed > 0 ||", "if false ||")],
     },
     Mutant {
         bug: "a sweep never returns to the timers that it has passed",
