@@ -13,6 +13,7 @@ thread_local! {
     static IS_LOOPING: Cell<bool> = const { Cell::new(false) };
     static INTERRUPTS: Cell<u32> = const { Cell::new(0) };
     static SLOW_RUNS: Cell<u32> = const { Cell::new(0) };
+    static GUESSES: Cell<u32> = const { Cell::new(0) };
     static HANGS: Cell<u32> = const { Cell::new(0) };
 }
 
@@ -26,6 +27,7 @@ impl Monitor for Watchdog {
 
     fn predicted(&self) {
         HAS_GUESSED.set(true);
+        GUESSES.set(GUESSES.get() + 1);
     }
 
     fn is_interrupted(&self) -> bool {
@@ -89,7 +91,14 @@ impl Application for Loops {
                 (0..20).try_for_each(|n| call(0, &format!("fan {n}"), is_read).map(drop))?;
                 Err(Stop::abort("drawn", ""))
             }
-            _ => call(1, "wallet", false).and_then(|_| spin()),
+            _ => {
+                call(1, "wallet", false)?;
+                // The watchdog measures from the last guess, so it never stops a loop that reports more.
+                let guesses = GUESSES.get();
+                (0..9).try_for_each(|_| call(1, "wallet", false).map(drop))?;
+                HAS_GUESSED.set(HAS_GUESSED.get() && GUESSES.get() == guesses);
+                spin()
+            }
         }
     }
 }

@@ -54,6 +54,7 @@ pub(super) fn run(
         mode,
         may_predict,
         may_guess,
+        has_assumed: false,
         is_new: transaction.order.lane() == Lane::New,
         request: transaction.request,
         run: Run { touches, limit: application.transaction_bytes(), ..Run::default() },
@@ -76,7 +77,7 @@ pub(super) fn run(
     let reach = execution.calls + execution.map_reads;
     let outcome = match execution.stop.map_or(returned, Err) {
         _ if execution.runner.monitor.is_interrupted() => {
-            execution.runner.interruptions.note(transaction.request, reach);
+            execution.runner.interruptions.note(transaction.request, &execution.run);
             None
         }
         Ok(result) => Some(Ok(result)),
@@ -96,6 +97,7 @@ struct Execution<'a, 'b> {
     mode: RunMode,
     may_predict: bool,
     may_guess: bool,
+    has_assumed: bool,
     is_new: bool,
     request: RequestHash,
     run: Run,
@@ -264,7 +266,7 @@ impl Execution<'_, '_> {
             self.runner.guesses.note_spans(function, Spans(spans));
         }
         if returned == Err(Stop::Pending) && self.depth > 0 && touch.is_incomplete() {
-            return self.guess(invocation);
+            return self.guess(callee, invocation);
         }
         let result = returned?;
         self.runner.guesses.note_return(function, has_written);
@@ -294,13 +296,16 @@ impl Execution<'_, '_> {
         entry: &TraceEntry,
     ) -> Result<Json, Stop> {
         self.run.touches[callee].map_reads.expect(self.runner.guesses.spans(invocation.function));
-        if self.mode == RunMode::Optimistic && !invocation.result_used && self.assumes_return() {
+        if self.mode == RunMode::Optimistic
+            && !invocation.result_used
+            && self.assumes_return(callee)
+        {
             self.record(callee, entry);
             self.record(callee, &TraceEntry::Return(&[]));
             self.run_blind(callee, invocation);
             return Ok(Json::new());
         }
-        self.guess(invocation)
+        self.guess(callee, invocation)
     }
 
     /// Asks for a callee's entity without running anything, in a run that has stopped. So a function
@@ -318,27 +323,32 @@ impl Execution<'_, '_> {
     }
 
     /// Goes on without a call's result, only to learn what else the transaction will need.
-    fn guess(&mut self, invocation: Invocation) -> Result<Json, Stop> {
+    fn guess(&mut self, callee: usize, invocation: Invocation) -> Result<Json, Stop> {
         self.stop = Some(Stop::Pending);
         if self.mode == RunMode::NoGuessing {
             return Err(Stop::Pending);
         }
         if !invocation.result_used {
-            return self.assumes_return().then(Json::new).ok_or(Stop::Pending);
+            return self.assumes_return(callee).then(Json::new).ok_or(Stop::Pending);
         }
         self.take_guess()?;
         self.runner.guesses.result(invocation.function).ok_or(Stop::Pending)
     }
 
     /// Whether the run goes on past a call that has not run, and whose result it does not use. That call might
-    /// abort, so this is a guess too. After an interruption, the calls before it must really run. Later ones
-    /// cause no further interruption, since a run that gets to them was only slow.
-    fn assumes_return(&self) -> bool {
-        let interrupted = self.runner.interruptions.of(self.request);
-        if interrupted.times == 0 {
+    /// abort, so this is a guess too. Only the first is reported, or a loop of them would seem to get on.
+    ///
+    /// After an interruption, the calls before it must really run. Others cause no further interruption,
+    /// since a run that gets to them was only slow.
+    fn assumes_return(&mut self, callee: usize) -> bool {
+        let entity = self.run.touches.key(callee).hash();
+        if let Some(came_to) = self.runner.interruptions.came_to(self.request, entity) {
+            return !came_to;
+        }
+        if !std::mem::replace(&mut self.has_assumed, true) {
             self.runner.monitor.predicted();
         }
-        self.calls + self.map_reads > interrupted.reach
+        true
     }
 
     /// Fails if the run has made all the guesses that it may.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::Run;
 use crate::RequestHash;
 use crate::tuning::TUNING;
 
@@ -12,24 +13,37 @@ use crate::tuning::TUNING;
 #[derive(Default)]
 pub(super) struct Interruptions([BTreeMap<RequestHash, Interrupted>; 2]);
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct Interrupted {
-    pub(super) times: u32,
-    /// The calls and reads of maps that came before the last interruption.
-    pub(super) reach: u32,
+struct Interrupted {
+    times: u32,
+    /// The hashes of the first entities that the last such run had come to.
+    entities: Vec<u64>,
 }
+
+const MAX_ENTITIES: usize = 64;
 
 impl Interruptions {
     #[inline]
-    pub(super) fn of(&self, request: RequestHash) -> Interrupted {
-        self.0.iter().find_map(|it| it.get(&request)).copied().unwrap_or_default()
+    fn of(&self, request: RequestHash) -> Option<&Interrupted> {
+        self.0.iter().find_map(|it| it.get(&request))
     }
 
-    pub(super) fn note(&mut self, request: RequestHash, reach: u32) {
-        let times = self.of(request).times + 1;
+    #[inline]
+    pub(super) fn times(&self, request: RequestHash) -> u32 {
+        self.of(request).map_or(0, |it| it.times)
+    }
+
+    /// Whether the interrupted run had come to this entity, if there was such a run.
+    #[inline]
+    pub(super) fn came_to(&self, request: RequestHash, entity: u64) -> Option<bool> {
+        self.of(request).map(|it| it.entities.contains(&entity))
+    }
+
+    pub(super) fn note(&mut self, request: RequestHash, run: &Run) {
+        let times = self.times(request) + 1;
+        let entities = run.touches.iter().take(MAX_ENTITIES).map(|(key, _)| key.hash()).collect();
         if self.0[0].len() == TUNING.run.max_interrupted {
             self.0[1] = std::mem::take(&mut self.0[0]);
         }
-        self.0[0].insert(request, Interrupted { times, reach });
+        self.0[0].insert(request, Interrupted { times, entities });
     }
 }
