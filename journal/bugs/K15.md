@@ -6,9 +6,11 @@
 
 **Cause.** No setting of the compiler checks a cast.
 
-**Fix.** `#[functions]` checks each cast between integers in its block, also in closures and in `format!`, `json!` and `vec!`. One that changes the number panics, as an overflow does.
+**Fix.** `#[functions]` checks each cast between integers in its block, also in closures and in `format!`, `json!`, `vec!` and assertions. One that changes the number panics, as an overflow does.
 
 Some casts drop bits on purpose. So an operand is left alone if it is made of bits: a random number, a hash, or the result of a bitwise operator or a wrapping method, also through a variable of the same method.
+
+A review found that any name with `finish` in it counted as a hash's, and that a closure over random numbers did not count. Names must now match whole, and closures and loops are followed.
 
 | option | |
 |---|---|

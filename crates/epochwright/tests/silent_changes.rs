@@ -54,9 +54,15 @@ impl Till {
             2 => self.total = [amount].iter().map(|it| *it as u64).sum(),
             3 => self.total = amount as _,
             4 => return json!({"paid": [amount as u16], "none": null}),
+            5 => assert!(amount as u64 >= 5),
+            6 => self.finish_order(amount as u64),
             _ => return format!("{:>3}", amount as usize).into(),
         }
         Value::Null
+    }
+
+    fn finish_order(&mut self, total: u64) {
+        self.total = total;
     }
 
     pub fn set(&mut self, amount: i64) {
@@ -80,6 +86,7 @@ impl Till {
         let (random, mut rest) = (self.random(), number);
         self.seed = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let _ = (self.random() as usize % 6, random as u8, self.seed as i8, [0; SLOTS as usize]);
+        let _: Vec<_> = (0..4).map(|_| self.random()).map(|it| it as u8).collect();
         let step = -(tier as i64);
         assert_eq!(number.wrapping_add(step as u64), number - 1);
         let mut bytes = vec![(number >> 8) as u8, (number & 0xff) as u8, -1i8 as u8];
@@ -112,14 +119,14 @@ impl Till {
 fn a_cast_that_changes_an_integer_aborts() {
     let kit = Kit::new(application!(Till));
     let till = kit.entity::<Till>("a");
-    for way in 0..6 {
+    for way in 0..8 {
         let abort = till.add(way, -5).unwrap_err();
         assert!(abort.message.contains("-5 does not fit in `u"), "{way}: {abort:?}");
     }
     assert_eq!(till.add(1, 1 << 32).unwrap_err().code, "panic");
     assert_eq!(till.total(), Ok(0));
-    (0..6).for_each(|way| _ = till.add(way, 5).unwrap());
-    assert_eq!(till.total(), Ok(5 + 2));
+    (0..8).for_each(|way| _ = till.add(way, 5).unwrap());
+    assert_eq!(till.total(), Ok(5 + 1));
 }
 
 #[test]

@@ -10,10 +10,13 @@ use syn::visit_mut::{self, VisitMut};
 use syn::{BinOp, Expr, ExprCast, Pat, Type};
 
 /// The macros whose arguments are known to be expressions, between commas, colons and semicolons.
-const MACROS: [&str; 5] = ["format", "json", "vec", "write", "writeln"];
-/// A function gives bits if its name has one of these.
-const SOURCES_OF_BITS: [&str; 9] =
-    ["random", "hash", "finish", "wrapping_", "rotate_", "_bits", "_le_bytes", "_be_bytes", "ptr"];
+const MACROS: [&str; 8] =
+    ["assert", "assert_eq", "assert_ne", "format", "json", "vec", "write", "writeln"];
+/// A function gives bits if it has one of these names, if its name begins with one of the next, or if it has
+/// one of the last as a word.
+const SOURCES: [&str; 3] = ["finish", "to_bits", "as_ptr"];
+const SOURCE_PREFIXES: [&str; 5] = ["wrapping_", "rotate_", "from_le_", "from_be_", "from_ne_"];
+const SOURCE_WORDS: [&str; 2] = ["random", "hash"];
 
 pub(crate) fn check(body: &mut syn::Block) {
     let mut casts = Casts::default();
@@ -42,7 +45,19 @@ impl Casts {
                 BinOp::Rem(_) => false,
                 _ => self.is_bits(&it.left) || self.is_bits(&it.right),
             },
-            Expr::MethodCall(it) => is_source(&it.method) || self.is_bits(&it.receiver),
+            Expr::MethodCall(it) => {
+                let gives_bits =
+                    |it: &Expr| matches!(it, Expr::Closure(it) if self.is_bits(&it.body));
+                is_source(&it.method)
+                    || self.is_bits(&it.receiver)
+                    || it.args.iter().any(gives_bits)
+            }
+            Expr::Block(it) => {
+                matches!(it.block.stmts.last(), Some(syn::Stmt::Expr(last, None)) if self.is_bits(last))
+            }
+            Expr::Array(it) => it.elems.iter().any(|it| self.is_bits(it)),
+            Expr::Index(it) => self.is_bits(&it.expr),
+            Expr::Reference(it) => self.is_bits(&it.expr),
             Expr::Call(it) => {
                 matches!(&*it.func, Expr::Path(it) if it.path.segments.iter().any(|it| is_source(&it.ident)))
             }
@@ -62,6 +77,7 @@ impl Casts {
             (Pat::Ident(it), _) if self.is_bits(value) => {
                 _ = self.bits.insert(it.ident.to_string())
             }
+            (Pat::Reference(it), _) => self.bind(&it.pat, value),
             (Pat::Type(it), _) => self.bind(&it.pat, value),
             (Pat::Tuple(patterns), Expr::Tuple(values)) => {
                 patterns
@@ -110,7 +126,10 @@ impl Casts {
 }
 
 fn is_source(name: &Ident) -> bool {
-    SOURCES_OF_BITS.iter().any(|it| name.to_string().contains(it))
+    let name = name.to_string();
+    SOURCES.contains(&&*name)
+        || SOURCE_PREFIXES.iter().any(|it| name.starts_with(it))
+        || name.split('_').any(|word| SOURCE_WORDS.contains(&word))
 }
 
 /// Whether it takes its operands as bits, so that a negative one may become unsigned.
@@ -124,7 +143,7 @@ fn mixes_bits(expression: &Expr) -> bool {
                 | BinOp::BitOr(_)
                 | BinOp::BitOrAssign(_)
         ),
-        Expr::MethodCall(it) => is_source(&it.method),
+        Expr::MethodCall(it) => it.method.to_string().starts_with("wrapping_"),
         _ => false,
     }
 }
@@ -191,6 +210,21 @@ impl VisitMut for Casts {
         *expression = syn::parse_quote_spanned! {span=>
             ::epochwright::glue::checked_cast(#operand, |#name| #name as #ty)
         };
+    }
+
+    /// A closure of an iterator over bits gets bits, as a loop over one does.
+    fn visit_expr_method_call_mut(&mut self, call: &mut syn::ExprMethodCall) {
+        for argument in &call.args {
+            if let Expr::Closure(closure) = argument {
+                closure.inputs.iter().for_each(|it| self.bind(it, &call.receiver));
+            }
+        }
+        visit_mut::visit_expr_method_call_mut(self, call);
+    }
+
+    fn visit_expr_for_loop_mut(&mut self, each: &mut syn::ExprForLoop) {
+        self.bind(&each.pat, &each.expr);
+        visit_mut::visit_expr_for_loop_mut(self, each);
     }
 
     fn visit_local_mut(&mut self, local: &mut syn::Local) {
