@@ -24,11 +24,13 @@ an edited conversion; and a `From` that took a stored number for another amount.
 
 In Python a conversion's own constants are samples too. An independent check found that 1,000,000,000 then became an exponent, and the application never loaded. Only small numbers are used now, as `test_no_sample_is_a_conversions_large_constant` checks.
 
+A review found that the comparison of results asked only for each old scalar. So a changed key, a null that became a number, a longer list and a number that became text all passed. Only new members and wrappers do now.
+
 **Test.** `testing/apps/chains/tests/meanings`.
 
 **Cost.** Some upgrades need that declaration although no stored value would change, since only a sample does. The results add some hundreds of bytes to each checkpoint's cut for each conversion.
 A conversion that hangs on a sample delays each start by 2 s, and its thread goes on.
 
-**Still open.** An edit passes if no sample shows it, as when a threshold moves from 40 to 41, or a parser refuses every sample. Whether two functions agree on all values cannot be decided.
+**Still open.** An edit passes if no sample shows it, as when a threshold moves from 40 to 41, or a parser refuses every sample. A further entry of a map is taken for a new member. Whether two functions agree on all values cannot be decided.
 `an_edit_that_no_sample_shows_is_refused_too` is expected to fail. An exchange also passes if the members are renamed and reordered with it, since that text is the same as two renamings.
 Earlier releases recorded neither former shapes nor results, so those count from the second upgrade on.

@@ -129,9 +129,11 @@ impl Shapes<'_> {
             return if self.trust.opaque_parts { Ok(()) } else { Err(Shape::OPAQUE.into()) };
         }
         self.check_parts(stored, old, new)?;
-        let own = || readings::change(&old.readings, &new.readings).filter(|_| !stored.is_nil());
+        let own =
+            || readings::change(&old.readings, &new.readings, true).filter(|_| !stored.is_nil());
         if !self.trust.edited_code
-            && let Some(change) = readings::change(&old.converted, &new.converted).or_else(own)
+            && let Some(change) =
+                readings::change(&old.converted, &new.converted, false).or_else(own)
         {
             return Err(format!("{}: {change}", Shape::EDITED));
         }

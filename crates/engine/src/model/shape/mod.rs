@@ -178,7 +178,7 @@ impl Shape {
             && self.0.iter().zip(&new.0).all(|(old, new)| {
                 old.names.iter().all(|it| new.names.contains(it))
                     && new.tags.starts_with(&old.tags)
-                    && readings::change(&old.readings, &new.readings).is_none()
+                    && readings::change(&old.readings, &new.readings, true).is_none()
                     && without_names(old) == without_names(new)
             })
     }

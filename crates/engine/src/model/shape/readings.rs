@@ -12,8 +12,9 @@ use super::nodes::{REFUSED, Readings};
 /// A scalar's innermost member with its places in lists there, and its text.
 type Leaf = (String, String);
 
-/// Describes a sample for which the `new` code has another result.
-pub(super) fn change(old: &Readings, new: &Readings) -> Option<String> {
+/// Describes a sample for which the `new` code has another result. Members `may_be_renamed` if
+/// they have their names in the code, and not the stored ones.
+pub(super) fn change(old: &Readings, new: &Readings, may_be_renamed: bool) -> Option<String> {
     if old == new {
         return None;
     }
@@ -26,7 +27,9 @@ pub(super) fn change(old: &Readings, new: &Readings) -> Option<String> {
             let (kept, renamed): (Vec<_>, Vec<_>) =
                 leaves(was).into_iter().partition(|(place, _)| places.contains(place));
             !kept.into_iter().chain(renamed).all(|(place, text)| {
-                let is_it = |it: &Leaf| it.1 == text && (it.0 == place || !places.contains(&place));
+                let is_it = |it: &Leaf| {
+                    it.1 == text && (it.0 == place || may_be_renamed && !places.contains(&place))
+                };
                 unmatched.iter().position(is_it).map(|at| unmatched.swap_remove(at)).is_some()
             })
         })?;
@@ -43,12 +46,11 @@ fn leaves(value: &Value) -> Vec<Leaf> {
     let (mut leaves, mut open) = (Vec::new(), vec![(String::new(), value)]);
     while let Some((place, value)) = open.pop() {
         match value {
-            Value::Null => {}
             Value::Object(members) => open.extend(members.iter().map(|it| (it.0.clone(), it.1))),
             Value::Array(items) => {
+                leaves.push((place.clone(), format!("{} items", items.len())));
                 open.extend((0..).zip(items).map(|(at, it)| (format!("{place}/{at}"), it)));
             }
-            Value::String(text) => leaves.push((place, text.clone())),
             scalar => leaves.push((place, scalar.to_string().trim_end_matches(".0").into())),
         }
     }

@@ -103,6 +103,20 @@ fn the_result_of_a_conversion_may_grow_but_not_exchange_its_parts() {
 }
 
 #[test]
+fn a_conversion_keeps_its_keys_nulls_lengths_and_kinds() {
+    use serde_json::{Value, json};
+    let mut cluster = Cluster::new(version!(Purse() { it: u32 }), "5");
+    cluster.upgrade(converting!(|it: u32| -> Value { json!({"USD": [it, null]}) }));
+    cluster.refuse(converting!(|it: u32| -> Value { json!({"JPY": [it, null]}) }), CHANGES);
+    cluster.refuse(converting!(|it: u32| -> Value { json!({"USD": [it, 7]}) }), CHANGES);
+    cluster.refuse(converting!(|it: u32| -> Value { json!({"USD": [it, null, 7]}) }), CHANGES);
+    cluster.refuse(
+        converting!(|it: u32| -> Value { json!({"USD": [it.to_string(), null]}) }),
+        CHANGES,
+    );
+}
+
+#[test]
 fn a_conversion_may_panic_or_hang_on_a_value_that_was_never_stored() {
     let mut cluster = Cluster::new(version!(Purse() { it: u32 }), "0");
     cluster.upgrade(converting!(|it: u32| -> u64 {
