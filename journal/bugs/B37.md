@@ -24,3 +24,7 @@ Seed 2151492856 went from 34.8 s to 30.3 s, and no call was shed after its fourt
 **Test.** `crates/epochwright/tests/hot_spots/bursts.rs`. Seed 1610 is no longer excused.
 
 **Cost.** A call of a burst may wait for some seconds, where it used to get `retry` at once. While later calls pass a burst, a step runs at least six slow calls instead of three.
+
+**Still open.** A review on real processes sent one batch of 1,000 calls of 2 ms, and it was shed in three of four tries. From reading, its reader admits it over more than four epochs, so it looks like an overload.
+`a_burst_that_is_admitted_over_many_epochs_finishes_too` is expected to fail. Batches of 200 calls of 10 ms were mostly kept. A call at the same key that comes within those four epochs waits for the whole burst:
+up to 2.9 s on a very busy machine, and 5 s through other entities, against 0.5 and 2.1 s before the fix.

@@ -42,3 +42,16 @@ fn a_lasting_overload_keeps_only_a_short_backlog() {
     }
     cluster.finish();
 }
+
+/// A known issue: see journal/bugs/B37.md.
+#[test]
+#[should_panic = "some were shed"]
+fn a_burst_that_is_admitted_over_many_epochs_finishes_too() {
+    let mut cluster = Cluster::of(2);
+    for _ in 0..20 {
+        (0..50).for_each(|_| _ = cluster.send("hot", "work", SLOW));
+        cluster.epoch();
+    }
+    cluster.finish();
+    assert!(cluster.replies.values().all(|(outcome, _)| outcome.is_ok()), "some were shed");
+}
