@@ -6,14 +6,18 @@
 
 **Cause.** From outside, the first looks just like a store with one endpoint left, and the second like a busy store.
 
-**Fix.** If a store has several endpoints, a denial that no second one confirms is a transient error, `Doubted`. Requiring two everywhere would keep a cluster from starting on one endpoint.
-So those who give up no data still believe it: a first claim, a probe, the audit, and a lookup, which only answers `retry`.
+**Fix.** If a store has several endpoints, a denial that no second one confirms counts only if a listing lacks the object too. Once the client has read the store's claim, that listing must have the claim. Otherwise the denial is a transient error, `Doubted`.
+A first version always asked for a second endpoint. It failed `ceph_conforms_also_with_a_dead_and_a_frozen_gateway`, since a store with one endpoint left could never say that an object is missing.
+Those who give up no data still believe any denial: a first claim, a probe, the audit, and a lookup, which only answers `retry`.
 
 When a large request is late, a sample of 1 MB goes through the next endpoint. The request is copied once it has had twice the time that the sample suggests. A busy store is slow for the sample too, so it gets no copies.
 
 A review found that `Doubted` brought [L33](L33.md) back while one endpoint was down, since a search stopped at the doubted object. Searches now pass over it, and wait only if they find nothing elsewhere.
 
-**Test.** `a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen`, `a_sample_tells_a_gateway_that_hangs_from_a_busy_store` and `an_object_that_may_be_lost_delays_only_its_own_values` fail without their fixes.
-In the second, 70 MB get past a hung endpoint in 9 s instead of 74 s, and 96 clients of a busy store upload once each. That is a model with a paused clock. It was not measured on a real store.
+**Test.** `a_lone_denial_counts_only_if_a_sound_listing_agrees` shows the first part. `a_sample_tells_a_gateway_that_hangs_from_a_busy_store` and `an_object_that_may_be_lost_delays_only_its_own_values` fail without their fixes.
+With the sample, 70 MB get past a hung endpoint in 9 s instead of 74 s, and 96 clients of a busy store upload once each. That is a model with a paused clock. It was not measured on a real store.
 
-**Cost.** With one endpoint left, a recovery that needs an object that is really lost waits instead of stopping. A late upload leaves the object `write-test-sample`.
+**Cost.** With one endpoint left, each read of a lost object lists the store. A late upload leaves the object `write-test-sample`.
+
+**Still open.** An endpoint whose listing lacks the object too is believed while no other answers. It looks exactly like the last endpoint of a store that has lost the object.
+`a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen` is expected to fail.

@@ -335,7 +335,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
 | [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | partly fixed |
-| [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | fixed |
+| [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | partly fixed |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
 | [K47](K47.md) | A very slow conversion, or a huge note of an index | fixed |
 | [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | partly fixed |

@@ -88,9 +88,7 @@ impl ObjectStore for RetryingStore {
     }
 
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
-        // Whoever only asks whether a file is there does not wait for a second opinion.
-        let judge = |error: Error| if part == Part::Last(1) { error.believed() } else { error };
-        self.retry(|| async { self.store.get(name, part.clone()).await.map_err(judge) }).await
+        self.retry(|| self.store.get(name, part.clone())).await
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {

@@ -66,7 +66,7 @@ impl Backups {
 
     /// For a file that is not empty.
     pub(super) async fn has(&self, file: &str) -> Result<bool, BackupError> {
-        match self.store.get(file, Part::Last(1)).await.map_err(Error::believed) {
+        match self.store.get(file, Part::Last(1)).await {
             Err(Error::Missing { .. }) => Ok(false),
             bytes => bytes.map(|_| true).map_err(BackupError::unavailable),
         }
