@@ -10,8 +10,8 @@ use serde_json::json;
 
 use crate::rig::{Rig, Started, eventually, line};
 
-/// Returns whether a call committed within 30 s of a failover, and all that the worker logged.
-fn fail_over_to_a_worker_that_cannot_log() -> (bool, String) {
+/// Returns whether a call committed within 30 s of a failover, and whether the worker restarted.
+fn fail_over_to_a_worker_that_cannot_log() -> (bool, bool) {
     let rig = Rig::start(2);
     rig.cluster.kill("worker-0").unwrap();
     rig.client.await_workers(1);
@@ -23,7 +23,7 @@ fn fail_over_to_a_worker_that_cannot_log() -> (bool, String) {
         options.read(true).write(true).custom_flags(nix::libc::O_NONBLOCK).open(path).unwrap();
     let _worker = Started::by(&mut rig.command("worker-0"));
     rig.client.await_workers(2);
-    // A failed test reads the logs to their end.
+    // Only a new process would make it again.
     fs::remove_file(path).unwrap();
     rig.client.call("first", "a", "add");
 
@@ -35,20 +35,18 @@ fn fail_over_to_a_worker_that_cannot_log() -> (bool, String) {
     while !has_committed && began.elapsed() < Duration::from_secs(30) {
         has_committed = rig.client.attempt(&call).is_some();
     }
-    let mut log = Vec::new();
     eventually("a commit", || {
         let replies = rig.client.attempt(&call);
-        pipe.read_to_end(&mut log).unwrap_err();
+        pipe.read_to_end(&mut Vec::new()).unwrap_err();
         replies
     });
-    (has_committed, String::from_utf8_lossy(&log).trim().into())
+    (has_committed, fs::exists(path).unwrap())
 }
 
 #[test]
 #[ignore = "slow: waits for 30 s"]
 fn a_worker_that_waits_to_log_does_not_restart() {
-    let (_, log) = fail_over_to_a_worker_that_cannot_log();
-    assert_eq!(log.matches("worker: listening").count(), 1);
+    assert!(!fail_over_to_a_worker_that_cannot_log().1, "it has restarted");
 }
 
 /// A known issue: see `journal/bugs/H86.md`.
