@@ -116,7 +116,8 @@ impl Queue<'_> {
             }
             return store::insert(self.scope, &record).map(|()| Reported::Late);
         }
-        record.allow_for_restore(restored);
+        // Without an attempt here, doubt would only let in a result of the lost cluster.
+        record.is_in_doubt |= record.allow_for_restore(restored) && ending != Ending::Skipped;
         self.end_attempt(&mut record, ending);
         let reported = match (&record.outcome, aborted) {
             (None, _) => Reported::Waiting,

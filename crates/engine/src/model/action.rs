@@ -178,17 +178,16 @@ pub(crate) struct Record {
 impl Record {
     /// Takes [`Report::restored`](crate::actions::Report::restored). Even a stuck action may have been retried
     /// in the lost cluster.
-    pub(crate) fn allow_for_restore(&mut self, restored: u64) {
+    /// Returns whether this action is from the backup.
+    pub(crate) fn allow_for_restore(&mut self, restored: u64) -> bool {
         /// How far the cluster's time may have been ahead of the clock that dated a restore.
         const CLOCK_ERROR_MILLIS: u64 = 2000;
-        if restored > 0
-            && self.started <= restored.saturating_add(CLOCK_ERROR_MILLIS).saturating_mul(1000)
-        {
-            self.is_in_doubt = true;
-            if let Some(Outcome::Failure(failure)) = &mut self.outcome {
-                failure.refused = false;
-            }
+        let is_from_backup = restored > 0
+            && self.started <= restored.saturating_add(CLOCK_ERROR_MILLIS).saturating_mul(1000);
+        if let Some(Outcome::Failure(failure)) = &mut self.outcome {
+            failure.refused &= !is_from_backup;
         }
+        is_from_backup
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
