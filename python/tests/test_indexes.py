@@ -255,7 +255,8 @@ def test_upgrades_build_and_drop_indexes_while_calls_go_on(tmp_path: Path) -> No
             assert json.load(response)["result"] == command("indexes", "list")
 
         edited = tmp_path / "edited.py"
-        edited.write_text(indexed.read_text().replace(".lower()", ".upper()"))
+        # No sample shows this edit, so only the index can.
+        edited.write_text(indexed.read_text().replace(".lower()", '.lower().replace("fan", "fun")'))
         assert "another value than the index" in run("upgrade", edited, "--dir", data).stderr
         edited.write_text(indexed.read_text().replace(".lower()", ".casefold()"))
         command("upgrade", edited, "--check")

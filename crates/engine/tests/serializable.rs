@@ -186,9 +186,9 @@ fn record(seed: u64, workers: u16) -> History {
 #[test]
 fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
-        [0..1000, CONTENDED..CONTENDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
-    let seeds = seeds.into_iter().chain(std::iter::once(TINY..TINY + 1000));
-    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600)
+        [0..1550, CONTENDED..CONTENDED + 620, COUNTING..COUNTING + 1550, DIVIDED..DIVIDED + 1550];
+    let seeds = seeds.into_iter().chain(std::iter::once(TINY..TINY + 1550));
+    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 930).chain(MAPS..MAPS + 930)
     {
         check_against_oracle(&record(seed, 1 + seed as u16 % 8), seed);
     }
@@ -312,8 +312,8 @@ fn positioned(reply: &[u8]) -> Option<(Position, Answer<'_>)> {
 fn reads_see_the_state_at_their_position_and_change_no_epoch() {
     let mut checked = 0;
     // An erratic clock would run the calls differently, since reads look at it too.
-    let seeds = (0..400).chain(CONTENDED..CONTENDED + 50).chain(COUNTING..COUNTING + 100);
-    for seed in seeds.chain(DELETING..DELETING + 100).chain(MAPS..MAPS + 150) {
+    let seeds = (0..620).chain(CONTENDED..CONTENDED + 80).chain(COUNTING..COUNTING + 160);
+    for seed in seeds.chain(DELETING..DELETING + 160).chain(MAPS..MAPS + 240) {
         let (seed, workers) = (seed / 5 * 5 + 2 + seed % 3, 1 + seed as u16 % 8);
         let history = record(seed, workers);
         let reads = read_beside(&history, seed, workers);
@@ -381,12 +381,12 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
     let with_hot_entities =
-        (CONTENDED + 400..CONTENDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
-    for seed in (1000..1300)
+        (CONTENDED + 400..CONTENDED + 560).chain(COUNTING + 1000..COUNTING + 1310);
+    for seed in (1000..1470)
         .chain(with_hot_entities)
-        .chain(DELETING + 600..DELETING + 700)
-        .chain(MAPS + 600..MAPS + 750)
-        .chain(TINY + 1000..TINY + 1300)
+        .chain(DELETING + 600..DELETING + 760)
+        .chain(MAPS + 600..MAPS + 840)
+        .chain(TINY + 1000..TINY + 1470)
     {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
@@ -430,11 +430,11 @@ impl Store {
 
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
-    for seed in (2000..2100)
-        .chain(DELETING + 700..DELETING + 800)
-        .chain(MAPS + 800..MAPS + 900)
-        .chain(PURCHASES + 500..PURCHASES + 550)
-        .chain(PLACED + 300..PLACED + 350)
+    for seed in (2000..2160)
+        .chain(DELETING + 700..DELETING + 860)
+        .chain(MAPS + 800..MAPS + 960)
+        .chain(PURCHASES + 500..PURCHASES + 580)
+        .chain(PLACED + 300..PLACED + 380)
     {
         let history = record(seed, 3);
         let mut survivors = cluster(&history.application, 3, seed);
@@ -466,7 +466,7 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
 fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     const BASE: Epoch = 2;
     let mut absent = 0;
-    for seed in (3000..3200).chain(DELETING + 800..DELETING + 900).chain(MAPS + 900..MAPS + 1000) {
+    for seed in (3000..3310).chain(DELETING + 800..DELETING + 960).chain(MAPS + 900..MAPS + 1060) {
         let history = record(seed, 3);
         let (before, after) = history.epochs.split_at(BASE as usize);
         let (mut authors, mut base) = (cluster(&history.application, 3, seed), Store::new());

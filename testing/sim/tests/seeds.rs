@@ -432,7 +432,7 @@ fn a_few_seeds_redo_what_was_recorded_in_pieces() {
 fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
     let survey = survey_of(epochwright_sim::cramped, 0..135, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
-    assert!(survey.counts["saves ahead"] >= 45, "{:#?}", survey.counts);
+    assert!(survey.counts["saves ahead"] >= 135, "{:#?}", survey.counts);
 }
 
 /// A known issue: see `journal/bugs/B39.md`.
