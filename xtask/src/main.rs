@@ -11,6 +11,7 @@ mod known_bugs;
 mod large;
 mod links;
 mod mutants;
+mod open_bugs;
 mod packages;
 mod product;
 mod programs;
@@ -58,7 +59,7 @@ enum Task {
     Chart(chart::Chart),
     /// Check what an application gets with no features: its lints, rustdoc and dependencies
     Product,
-    /// Check the links in all documents
+    /// Check the links in all documents, and that the README lists every open bug
     Links,
     /// Install the Python package into .venv, and run only its checks
     Python {
@@ -95,7 +96,7 @@ fn main() -> anyhow::Result<()> {
         Task::Test(suite) => suite.run(),
         Task::KnownBugs { bugs } => known_bugs::run(&bugs),
         Task::Product => product::check(),
-        Task::Links => links::check(),
+        Task::Links => links::check().and_then(|()| open_bugs::check()),
         Task::Python { quick } => python::test(quick),
         Task::Shop => python::shop(),
         Task::Tutorial => tutorial::follow(),
