@@ -167,3 +167,18 @@ async fn a_replaced_replica_stays_out_however_long_its_replacement_is_away() {
     replicas.run(2);
     assert_sold(&replicas, offset).await;
 }
+
+#[tokio::test]
+async fn an_address_that_a_peer_named_too_early_is_not_taken_for_a_former_one() {
+    let (mut replicas, planned) = (Replicas::start().await, free_address());
+    replicas.lose_disk(0).await;
+    let holder = std::mem::replace(&mut replicas.addresses[1], planned.clone());
+    replicas.addresses[0] = free_address();
+    replicas.run(0);
+    replicas.addresses[1] = holder;
+    replicas.await_health().await;
+    replicas.lose_disk(1).await;
+    replicas.addresses[1] = planned;
+    replicas.run(1);
+    replicas.await_health().await;
+}

@@ -131,6 +131,9 @@ impl Peers {
             for (replica, (old, new)) in seats.held.iter().zip(&changed.held).enumerate() {
                 if old.address != new.address {
                     tracing::info!(replica, address = new.address, "a replica has a new address");
+                }
+                // An address of generation 0 was only on a command line, and has never held the seat.
+                if old.address != new.address && old.generation > 0 {
                     // A full disk must not keep a replacement out.
                     note_former_addresses(
                         &self.archive.store.folder,
