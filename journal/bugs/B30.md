@@ -8,11 +8,12 @@
 
 **Fix.** A replica notes its last commit every 25 ms, in the file `committed`, and applies the entries up to there a megabyte at a time before Raft starts. With a journal of 903 MB it now peaked at 174 MB.
 
-**Test.** `a_restarted_replica_does_not_load_its_whole_journal`.
+**A second fix.** A follower that lagged, or had no usable note, still took too much: 870 MB in the second test.
 
-**Cost.** Up to 40 small writes a second, without a sync.
+- Raft's queues count requests and not bytes. A follower now stops reading from its leader while 64 MB are unacknowledged, and writes at most 12 MB at a time.
+- Raft now gets only the *outline* of an entry that it applies, without the records. Giving it a stream of batches would not have helped, since the library collects that stream.
+- The note names the last entry that is both applied and synced. That has no test of its own.
 
-**Still open.** An earlier build's folder has no such note, so its first start is as before.
-The test once saw 567 MB on a starved machine, before it waited for the follower to catch up. So a follower that lacks hundreds of megabytes of large entries, or has not noted their commit, can still pass the promised memory.
+**Test.** `a_restarted_replica_does_not_load_its_whole_journal` and `a_follower_that_lags_or_has_lost_its_note_stays_within_its_memory`.
 
-A review found one more case, which is open too. A follower that is killed after applying an entry that it has not written ignores its note, and loads its whole journal. Noting the lower of the applied and the synced entry would do.
+**Cost.** Up to 40 small writes a second, without a sync. A follower that catches up syncs more often.

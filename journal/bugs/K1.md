@@ -10,7 +10,9 @@ B knew of the earlier commits, and still let the new leader overwrite them.
 **Fix.** A replica notes its commits on its disk ([B30](B30.md)). Before a leader sends a follower entries or a snapshot, it asks how far that one has seen the streams.
 If a later run began with less, the leader refuses all clients, as for any old copy, and sends B nothing. An operator can then get the calls back from B's folder.
 
-**Test.** `a_replica_that_knows_of_a_lost_commit_stops_the_log_and_keeps_its_copy`.
+At first only the leader stored that alarm, so an election could end it. A replica that has it now passes it to each peer that shares its history, five times a second. A leader that dies before then keeps it to itself until it returns.
+
+**Test.** `a_replica_that_knows_of_a_lost_commit_stops_the_log_and_keeps_its_copy` and `a_log_that_has_lost_a_commit_stays_stopped_until_each_alarm_is_deleted`. Each ends with one of the guide's two remedies, on the log alone.
 
 **Cost.** One more round trip after an election.
 

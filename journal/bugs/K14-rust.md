@@ -18,4 +18,4 @@ So `#[functions]` reads a `#[value]` back, and lets it pass if its JSON is not t
 **Long integers.** A `serde_json::Value` took a client's integer of over 64 bits as a float. The gateway now rejects one that would be rounded.
 The tests of both are in `crates/epochwright/tests/silent_changes.rs`.
 
-**Limits.** `json!` and a client's call by name write JSON with no declared type, so there `Some(None)` is `null`. An event does not say which variant of an untagged enum it was, nor whether its `null` was a `Some` of `()` or of a JSON null. An integer is not rejected if its parameter also has a `u128`, an `i128` or an `Integer`, or is no stored type.
+**Still open.** `json!` and a client's call by name write JSON with no declared type, so there `Some(None)` is `null`. An event does not say which variant of an untagged enum it was, nor whether its `null` was a `Some` of `()` or of a JSON null. An integer is not rejected if its parameter also has a `u128`, an `i128` or an `Integer`, or is no stored type.

@@ -15,3 +15,4 @@ In one of six runs its first start failed, and the output was not kept. Other te
 **Cost.** With credentials, each Ceph node asks the monitors once or twice more when it starts. We did not measure what cephx's signatures cost.
 
 **Still open.** Ceph's data is not encrypted. The launcher's Kafka has no authentication; `up` runs it only while it moves an earlier release's folder off it.
+`testing/known-bugs/bundled-kafka-answers-anybody.py` is expected to fail. No fix was tried.

@@ -8,8 +8,8 @@
 
 **Fix.** Each replica reads all its files at 16 MB/s, with 15 s between passes. Damage starts the usual rebuilding.
 
-**Test.** `a_follower_mends_a_record_that_nobody_reads`.
+The first fix read through the page cache, which hid damage beneath a cached page. Each file is now dropped from the cache first, and the headers of the journal's segments are checked too.
 
-**Cost.** That reading, and one segment of memory.
+**Test.** `a_follower_mends_a_record_that_nobody_reads` and `a_follower_finds_damage_that_the_page_cache_hides`. The second imitates the bad disk with a preloaded library. No real bad disk was tried.
 
-**Still open.** The reads go through the page cache, so damage beneath a cached page shows only once the kernel has dropped that page.
+**Cost.** Up to 16 MB/s of reads from the disk, and one segment of memory.

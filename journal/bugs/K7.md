@@ -12,5 +12,5 @@
 
 **Cost.** Three more requests for a topic's first publication.
 
-**Still open.** If that worker dies or its requests fail at that moment, the log's word is still taken. An older copy of a topic still escapes a reader without a cursor if no cut has reported what it lacks, and the log has no note of its end.
+**Still open.** If that worker dies or its requests fail at that moment, the log's word is still taken: `a_loss_before_a_topics_first_record_is_an_error` is expected to fail. The worker should wait for the record before it publishes. An older copy of a topic still escapes a reader without a cursor if no cut has reported what it lacks, and the log has no note of its end.
 Those events are then still in the workers' outboxes, but are published again only after a change of view.

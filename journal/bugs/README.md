@@ -137,7 +137,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W85](W85.md) | A client's `OrderedDict` arrived sorted by key | fixed |
 | [W83](W83.md) | A stuck action from a backup was called refused | fixed |
 | [W84](W84.md) | An old confirmation vouched for a clock that had jumped since | fixed |
-| [W86](W86.md) | A purged event was served from its repeat | fixed |
+| [W86](W86.md) | A purged event was served from its repeat | partly fixed |
 | [W87](W87.md) | A second purge left the keys of a dropped type | fixed |
 | [W88](W88.md) | `upgrade --check` passed on an old checkpoint | fixed |
 | [W89](W89.md) | `import` called a committed row malformed, and ran it again once it was fixed | fixed |
@@ -227,7 +227,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H63](H63.md) | No action runs while the time is ahead | fixed |
 | [H64](H64.md) | Reads in an outage of the store filled the workers' memory | partly fixed |
 | [H65](H65.md) | A job never ends on a long key | fixed |
-| [H66](H66.md) | A replaced replica took its seat back | partly fixed |
+| [H66](H66.md) | A replaced replica took its seat back | fixed |
 | [H67](H67.md) | Two runs of one restore left a cluster that could not start | fixed |
 | [H68](H68.md) | Two upgrades at once both waited for ever | fixed |
 | [H69](H69.md) | `feed` stopped at a batch compressed with zstd | fixed |
@@ -277,7 +277,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B27](B27.md) | Four faults with a Kafka of one's own | fixed |
 | [B28](B28.md) | A slow follower made the leader's journal grow without limit | fixed |
 | [B29](B29.md) | A damaged replica had no room to rebuild | fixed |
-| [B30](B30.md) | A restarted replica loaded its whole journal | partly fixed |
+| [B30](B30.md) | A restarted replica loaded its whole journal | fixed |
 | [B31](B31.md) | `import` did not wait for a stopped cluster | fixed |
 | [B32](B32.md) | Large actions cannot be listed | fixed |
 | [B33](B33.md) | A public function turned internal | fixed |
@@ -300,7 +300,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 |---|---|---|
 | [K1 to K4](K1.md) | Disks that go back without a trace | partly fixed |
 | [K5](K5.md) | The scrub lost its place, and left parity out | partly fixed |
-| [K6](K6.md) | Nothing read a follower's older files | partly fixed |
+| [K6](K6.md) | Nothing read a follower's older files | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | partly fixed |
@@ -309,7 +309,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K11 in Rust](K11-rust.md) | An aborted call's change to a static stays | open |
 | [K12](K12.md) | An upgrade changed what stored data means | partly fixed |
 | [K13](K13.md) | The first upgrade from an older build checks less | partly fixed |
-| [K14 and K20 in Rust](K14-rust.md) | A client gets another value | fixed |
+| [K14 and K20 in Rust](K14-rust.md) | A client gets another value | partly fixed |
 | [K14](K14-python.md) | Python values that changed on their way | partly fixed |
 | [K15](K15.md) | An integer wrapped through `as`, and was committed | partly fixed |
 | [K16](K16-python.md) | What a Python version does not cover | open |

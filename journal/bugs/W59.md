@@ -18,3 +18,4 @@
 
 **Still open.** On Kafka the repeat's bytes are stored until they expire, and Kafka's own consumers see it. The embedded log stores one that arrives during the purge. `/v1/topics` counts a skipped repeat.
 A woken worker can also append one last cut and its outputs. No node accepts them, but their bytes stay until the next purge. A record keeps the fences of eight purges.
+`a_repeat_of_a_purged_event_is_not_counted` is expected to fail. The other cases have no test.

@@ -63,10 +63,10 @@ async fn on_small_disks() -> Replicas {
     replicas
 }
 
-/// Trims both streams, and shows that their space is free again.
+/// Appends a checkpoint's cut, trims both streams, and shows that their space is free again.
 async fn trim_and_go_on(replicas: &Replicas) {
     let log = replicas.client().await;
-    append(replicas, Stream::Control, "a checkpoint's cut").await;
+    append(replicas, Stream::Control, noise(4 << 20)).await;
     for stream in [Stream::Shard(0), Stream::Control] {
         let trim = async || log.trim(stream, log.bounds(stream).await?.end).await;
         eventually("a trim", async || trim().await.is_ok()).await;
