@@ -19,3 +19,5 @@ A review found that workers also restarted while they only waited for a full sta
 **Cost.** The control log has one more kind of record. Honest work of over 10 s of CPU time between two calls now restarts its worker. We know of none. In case there is some, a recovery and every sixteenth hang in a row get 20 s, and `--call-time` raises all three limits.
 
 **Limits.** As for a call, a loop is charged only the CPU time that it gets ([K41](K41.md)).
+
+**Still open.** The first pause is longer than `--call-time` plus a recovery, as `testing/known-bugs/hang-outside-a-function-is-noticed-late.py` shows.

@@ -330,7 +330,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K32](K32.md) | One slow machine of the store stopped commits | fixed |
 | [K33](K33.md) | A zone that was cut off link by link took healthy workers with it | partly fixed |
 | [K34](K34.md) | Two workers whose uploads hung were never evicted | fixed |
-| [K40](K40.md) | Input that hangs workers outside a function stops commits | fixed |
+| [K40](K40.md) | Input that hangs workers outside a function stops commits | partly fixed |
 | [K41](K41.md) | A starved worker notices an endless loop late | partly fixed |
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
 | [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |

@@ -58,7 +58,7 @@ pub fn poison(seed: u64, trace: bool) -> Run {
     run(seed, trace, false)
 }
 
-/// The same, but with outputs from the first epoch on, whatever the seed draws.
+/// The same, but with outputs from the first epoch on and the tightest limit on them, whatever the seed draws.
 pub fn recorded_poison(seed: u64, trace: bool) -> Run {
     run(seed, trace, true)
 }
@@ -67,6 +67,7 @@ fn run(seed: u64, trace: bool, always_records: bool) -> Run {
     let configure = |world: &mut World| {
         if always_records {
             world.config.settings.first_recorded_epoch = 0;
+            world.config.settings.unsaved_output_bytes = 0;
         }
         world.bad_calls = worker::BadCalls::default();
         world.config.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];

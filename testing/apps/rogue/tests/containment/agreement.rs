@@ -255,7 +255,7 @@ fn a_loss_that_memory_cannot_make_good_refuses_only_its_own_ids_until_it_is_put_
         rig.await_checkpoint();
         drop((worker, heir));
 
-        let _worker = Started::by(&mut rig.command("worker-0"));
+        let worker = Started::by(&mut rig.command("worker-0"));
         assert_eq!(rig.client.call("later", "", "add"), later);
         let new = (0..50)
             .flat_map(|n| old_ids().map(|id| line(&format!("{id}-{n}"), "new", "add", json!({}))));
@@ -267,6 +267,9 @@ fn a_loss_that_memory_cannot_make_good_refuses_only_its_own_ids_until_it_is_put_
         copy(&rig.path("away/."), &rig.path("store"));
         old.iter().for_each(|(reply, id)| assert_eq!(rig.client.call(id, "", "add"), *reply));
         assert_eq!(rig.client.call("last", "", "add")["result"], 4);
+        drop(worker);
+        let _worker = Started::by(&mut rig.command("worker-0"));
+        old.iter().for_each(|(reply, id)| assert_eq!(rig.client.call(id, "", "add"), *reply));
     }
 }
 
