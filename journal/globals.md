@@ -12,8 +12,8 @@
 | Notice a change, and restart the worker. | Each `RATES[name]` on a constant `defaultdict` would cost a recovery. |
 | **Compare each shared object's memory around each function, and undo what differs.** | Chosen. The objects stay what they are, and it does not matter how the change was made. |
 
-**Undo, or abort?** To undo in silence would give every order the same number from a global counter. To abort always would break that `defaultdict`, and every harmless memo.
-So what a function only fills in is undone as in a `functools` cache, with a warning for the first. Any other change aborts too. An iterator cannot be put back, so using one aborts.
+**Undo, or abort?** To abort always would break that `defaultdict`, and every harmless memo. So every change is undone, with a warning for the first, and the test kit fails a program that counts on one.
+An iterator cannot be put back, and a `Random` that is put back repeats itself, so using either aborts.
 
 ## What the first attempt got wrong
 
@@ -40,7 +40,26 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 
 Mending those cases did not end their kind. A flag can live in any library's object, and undoing the rest then makes a call commit a wrong answer, which is worse than the bug.
 So a worker works out by names which functions can reach an object or a module that it does not watch (`_reach.py`). All of such a function's changes stay, as they always did, and the worker logs a warning.
-A list says which packages keep no state. Code that hides its names behind `eval` or `getattr` can still be undone in part.
+A list says which packages keep no state.
+
+## What a later review took back
+
+| rule | flaw | now |
+|---|---|---|
+| Filling in was undone, and any other change aborted, so that a global counter would not number all orders alike. | The line was arbitrary. A cache that counts its size, or a flag that goes from 0 to 1, aborted every call, while a new entry vanished in silence. | One rule for all changes. |
+| A callee found the modules as loaded too, so that placement could not matter. | A loop over 1,000 entities filled a table 1,000 times. Only a program that passes values in globals can tell the difference. | A run is undone once, at its end. |
+| Only the names in the entity's function counted. | A set-up behind `eval`, `getattr` or an argument's `__post_init__` was undone in part, and equal calls committed 119 and then 100. | Reflection reaches all that the modules hold. Every helper that uses a changed variable counts too, however it came to run. |
+
+**A table that is filled on first use is still filled in each call.** We looked for a way to keep it, and built none, since each lets a call see what an aborted one did:
+
+| keep a change if | why not |
+|---|---|
+| its function returned | Its caller may abort on another worker, or the run may have been on a guess. |
+| its call committed | Only the owner of the request's ID learns that. A callee's part of the run may still have seen a guessed state, and [K19](bugs/K19.md) would be back. |
+| it is large, slow, or the same in two runs | So is a call's own data, if the call is. No user could predict it. |
+| a helper without parameters made it | `def close(): global OPEN; OPEN = False` is one. |
+
+The remedy is the one that `functools` caches already need: one call at the top of the module. The warning names the variable.
 
 ## Large tables
 
@@ -61,5 +80,5 @@ Seconds for 10,000 calls from one Python client, in a debug build on a busy mach
 
 - **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile.
 - **A thread** of the application owns whatever changes between two functions, and that is no longer watched. A change during a function may be the thread's too.
-  At first a change aborted unless a thread might have run, and the scheduler so decided whether a call committed. Beside a thread, a change is now undone only if its function has failed and has never waited.
+  At first a change aborted unless a thread might have run, and the scheduler so decided whether a call committed. Beside a thread, a change is now undone only if its run has never waited.
 - **The test kit** undoes changes in only one of its two other processes. Tests use globals for mocks and spies, so their own process is left alone. An outcome that depends on a change then differs between the two, and fails the test.

@@ -6,14 +6,15 @@
 
 **Cause.** All runs share one interpreter, and a transaction knew only of fields.
 
-**Fix.** Every function finds the application's modules as they were loaded. A worker [compares their objects and undoes what differs](../globals.md).
-What a function only fills in lasts until it returns. Any other change also aborts the call with `not_deterministic`. A gateway's checks of arguments are undone in the same way.
-A first attempt gave wrong answers, and that page says why.
+**Fix.** Every call finds the application's modules as they were loaded. A worker [compares their objects and undoes what differs](../globals.md).
+A change lasts until the run's outermost function returns. Only drawing from a shared iterator or `Random` aborts. A gateway's checks of arguments are undone in the same way.
+Earlier attempts gave wrong answers and failed correct programs, and that page says why.
 
-**Test.** `python/tests/test_module_state.py`, which also passed on Python 3.13 and 3.14, and `test_each_call_has_its_own_default`.
+**Test.** `python/tests/test_module_state.py`, and `test_each_call_has_its_own_default`.
 
-**Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A global counter aborts. A watched row takes up to 1 KB more.
+**Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A global counter gives each call the same number, with a warning, and the test kit fails it. A watched row takes up to 1 KB more.
 
 **Still open.** State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](K11-rust.md).
-To undo only a part of a change gives wrong answers. So all changes stay if the function can reach such state, and most stay if the application has a thread.
+To undo only a part of a change gives wrong answers. So all changes stay if the function can reach such state, and some stay if the application has a thread.
+A library that is reached only through a computed import, as with `import_module(name)`, is not noticed, so a set-up that keeps its flag there is undone in part.
 A busy gateway may undo a validator's change to a table's row late. `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` is expected to fail.

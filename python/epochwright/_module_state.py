@@ -1,11 +1,8 @@
 """Undoes what a function has changed in the application's modules.
 
 `module_state.rs` notices the changes, and names each object by the number of its stamp. Either all
-of a function's changes are in place or none is, so a table always agrees with the flag that says
-that it is filled. A function that has done more than fill in what was missing aborts, since it
-counts on a change that does not last.
-
-So a function that can reach unwatched state keeps all its changes; see `_reach.py`.
+of a run's changes are undone or none is, so a table always agrees with the flag that says that it
+is filled. `_reach.py` decides which.
 """
 
 import functools
@@ -68,11 +65,12 @@ class Keeper:
             is_watched = not places or saved.ignore_changes()
             _native.renew_stamp(saved.number, saved.stamped(), saved.part if is_watched else None)
 
-    def can_undo(self, function: str | None) -> bool:
-        """Whether all that it can have changed is watched."""
-        if (is_partial := self._search.reach.is_unwatched(function)) and function:
-            self._warn(f"`{function}` changes a global variable, which no abort undoes")
-        return not is_partial
+    def can_undo(self, functions: list[str], changed: list[int]) -> bool:
+        """Whether all that a run of these functions can have changed is watched."""
+        places = (place for it in changed for place in self._find(it).changed_places())
+        if culprit := self._search.reach.find_unwatched(functions, places):
+            self._warn(f"`{culprit}` can reach a library's state, so no abort undoes its changes")
+        return not culprit
 
     def has_a_row_changed(self, changed: list[int]) -> bool:
         if has_changed := any(self._find(it).has_changed() for it in changed):
@@ -94,12 +92,15 @@ class Keeper:
     def undo(self, changed: list[int]) -> str | None:
         """Returns why the function must abort, if it must."""
         changes = self.set_aside(changed)
-        if wrong := [it.name for it in changes if not it.is_filling]:
-            return outliving(min(wrong))
+        if sources := [it.name for it in map(self._find, changed) if it.is_source]:
+            return outliving(min(sources))
         # Merely reading a `defaultdict` adds to it.
         if not all(isinstance(self._find(it).target, defaultdict) for it in changed):
             for change in changes:
-                self._warn(f"what a function adds to `{change.name}` lasts only until it returns")
+                self._warn(
+                    f"a change to `{change.name}` is undone after each call; keep what must last "
+                    "in fields, and fill a table while its module loads"
+                )
         return None
 
     def _warn(self, text: str) -> None:

@@ -24,6 +24,11 @@ STATELESS = frozenset(
 )
 #: The exceptions among their members.
 _SETTERS = ("configure", "modules", "setLevel")
+#: With these, code can reach what it does not name.
+_REFLECTION = """
+    __dict__ __getattribute__ __globals__ __import__ attrgetter eval exec f_globals getattr
+    getattr_static getmembers globals import_module methodcaller resolve_name vars
+    """.split()
 
 
 def is_stateless(module: object) -> bool:
@@ -45,6 +50,8 @@ class Reach:
     def __init__(self) -> None:
         self._mentioned_by: defaultdict[str, set[str]] = defaultdict(set)
         self._unwatched = {*_SETTERS}
+        #: The names of entities' functions. Unlike other code, these never run unannounced.
+        self.functions: set[str] = set()
 
     def leads_to(self, place: str, names: Iterable[str]) -> None:
         for name in names:
@@ -53,14 +60,25 @@ class Reach:
                 self.add_unwatched(place)
 
     def add_unwatched(self, place: str) -> None:
-        names = self.names_of(place)
+        names = self.names_of(place) + _REFLECTION
         for name in names:
             if name not in self._unwatched:
                 self._unwatched.add(name)
                 names += self._mentioned_by[name]
 
-    def is_unwatched(self, name: str | None) -> bool:
-        return name in self._unwatched
+    def find_unwatched(self, functions: list[str], changed: Iterable[str]) -> str | None:
+        """Code that can reach unwatched state, among the functions of a run and the users of the
+        places that it has changed. A user may have run without being named, as a validator does."""
+        if found := self._unwatched.intersection(functions):
+            return min(found)
+        names = [name for place in changed for name in self.names_of(place)]
+        seen = self.functions.union(names)
+        for name in names:
+            if name in self._unwatched:
+                return name
+            names += (users := self._mentioned_by.get(name, seen) - seen)
+            seen |= users
+        return None
 
     @staticmethod
     def names_of(place: str) -> list[str]:

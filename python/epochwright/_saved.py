@@ -9,7 +9,6 @@ import itertools
 import operator
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
-from decimal import Decimal
 from types import CellType, GetSetDescriptorType, MemberDescriptorType
 from typing import Any, ClassVar, NamedTuple
 
@@ -26,18 +25,7 @@ class Change(NamedTuple):
     """One that has been undone."""
 
     name: str
-    #: It has only filled in what was missing, as a cache does.
-    is_filling: bool
     redo: Callable[[], object]
-
-
-def fills(old: Any, new: Any) -> bool:
-    kind = type(old)
-    if old is new or old is None or old is False or kind is object:
-        return True
-    if kind in (str, bytes, int, float, Decimal) and kind is type(new) and repr(old) == repr(new):
-        return True
-    return kind in (str, tuple, frozenset, list, dict, set) and not old
 
 
 def _are_same(one: _Entries, other: _Entries) -> bool:
@@ -48,17 +36,14 @@ def _pairs(entries: _Entries) -> Iterator[tuple[Any, Any]]:
     return (it for it in zip(entries[::2], entries[1::2], strict=True) if it[0] is not MISSING)
 
 
-def _fills_entries(old: _Entries, new: _Entries) -> bool:
-    values = {id(key): value for key, value in _pairs(new)} if old else {}
-    return all(id(key) in values and fills(it, values[id(key)]) for key, it in _pairs(old))
-
-
 class Saved:
     """Unless a subclass says otherwise, the contents are a tuple that may grow."""
 
     __slots__ = ("contents", "name", "number", "target")
     #: What a stamp must cover; see `stamp.rs`.
     part: ClassVar[str] = "body"
+    #: It is there to give each call something else, so a function that uses it aborts.
+    is_source: ClassVar[bool] = False
 
     def __init__(self, target: Any, name: str) -> None:
         self.target, self.name = target, name
@@ -93,7 +78,7 @@ class Saved:
         def redo() -> None:
             self._write(made) if self.contents is saved else self._merge(saved, made)
 
-        return Change(self.name, self._is_filled(made), redo)
+        return Change(self.name, redo)
 
     def ignore_changes(self) -> bool:
         """Stops looking at what has changed. Returns whether anything else is left."""
@@ -111,9 +96,6 @@ class Saved:
 
     def _is_as_saved(self, made: Any) -> bool:
         return _are_same(self.contents, made)
-
-    def _is_filled(self, made: Any) -> bool:
-        return len(made) >= len(self.contents) and all(map(fills, self.contents, made))
 
 
 class SavedList(Saved):
@@ -146,7 +128,7 @@ class SavedDeque(Saved):
             else:
                 self._merge(saved, made)
 
-        return Change(self.name, self._is_filled(made), redo)
+        return Change(self.name, redo)
 
     def _read(self) -> _Entries:
         return tuple(deque.__iter__(self.target))
@@ -179,9 +161,6 @@ class SavedOrderedDict(Saved):
         OrderedDict.clear(self.target)
         for key, value in _pairs(contents):
             OrderedDict.__setitem__(self.target, key, value)
-
-    def _is_filled(self, made: _Entries) -> bool:
-        return _fills_entries(self.contents, made)
 
 
 class SavedDict(Saved):
@@ -218,7 +197,7 @@ class SavedDict(Saved):
             else:
                 dict.update(self.target, _pairs(made))
 
-        return Change(self.name, _fills_entries(lost, made), redo)
+        return Change(self.name, redo)
 
     def _compare(self) -> tuple[int, _Entries]:
         return _native.entries_after(self.target, self.contents, MISSING)
@@ -231,8 +210,8 @@ class SavedDict(Saved):
             same += 2
         if same == len(present) == len(wanted):
             return
-        for _ in _pairs(present[same:]):
-            dict.popitem(target)
+        extra = sum(map(operator.is_not, present[same::2], itertools.repeat(MISSING)))
+        deque(map(dict.popitem, itertools.repeat(target, extra)), maxlen=0)
         self._close_last_gaps()
         gaps = []
         for key, value in zip(wanted[same::2], wanted[same + 1 :: 2], strict=True):
@@ -328,9 +307,6 @@ class SavedSet(Saved):
     def _is_as_saved(self, made: _native.SetTable) -> bool:
         return made.is_like(self.contents)
 
-    def _is_filled(self, made: _native.SetTable) -> bool:
-        return {*map(id, made.members)}.issuperset(map(id, self.contents.members))
-
 
 class _SavedState(Saved):
     """Its contents are plain data."""
@@ -345,9 +321,6 @@ class _SavedState(Saved):
 
     def _is_as_saved(self, made: Any) -> bool:
         return bool(self.contents == made)
-
-    def _is_filled(self, made: Any) -> bool:
-        return False
 
 
 class SavedBytes(_SavedState):
@@ -369,6 +342,7 @@ class SavedBytes(_SavedState):
 
 class SavedRandom(_SavedState):
     __slots__ = ()
+    is_source = True
 
     def _read(self) -> Any:
         return _random.Random.getstate(self.target)
@@ -381,12 +355,13 @@ class SavedIterator(_SavedState):
     """Nothing can put it back. But it shows its state only by changing, and each change aborts."""
 
     __slots__ = ()
+    is_source = True
 
     def _read(self) -> object:
         return object()
 
     def undo(self) -> Change:
-        return Change(self.name, False, lambda: _native.touch_stamp(self.number))
+        return Change(self.name, lambda: _native.touch_stamp(self.number))
 
 
 class SavedSlots(Saved):

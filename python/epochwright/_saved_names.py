@@ -8,7 +8,7 @@ from types import ModuleType
 from typing import Any
 
 from ._entity import Entity
-from ._saved import MISSING, Change, Saved, fills
+from ._saved import MISSING, Change, Saved
 
 #: By class: the attributes of its instances that Python or the runtime keeps.
 _NOT_OWN: dict[type, Iterable[str]] = {
@@ -58,8 +58,7 @@ class SavedNames(Saved):
         if not (made := self._changed()):
             return None
         self._write(old := {name: self.contents.get(name, MISSING) for name in made})
-        wrong = [name for name in made if not fills(old[name], made[name])]
-        return Change(f"{self.name}.{[*wrong, *made][0]}", not wrong, lambda: self._write(made))
+        return Change(f"{self.name}.{next(iter(made))}", lambda: self._write(made))
 
     def ignore_changes(self) -> bool:
         self._ignored.update(self._changed())

@@ -22,6 +22,7 @@ import msgspec
 
 from . import _ambient, _native, _owners, _pydantic, _saved
 from ._code import names_in
+from ._entity import Entity
 from ._hints import member_names
 from ._reach import Reach, imports_in, is_stateless
 from ._saved import Saved, SavedSlots
@@ -280,6 +281,8 @@ class Search:
                 self._save_names(SavedNames(owner, owner.__name__, is_own))
         elif _is_own(owner):
             self._save_names(SavedClass(owner, owner.__qualname__))
+            if issubclass(owner, Entity):
+                self.reach.functions.update(it for it in vars(owner) if not it.startswith("_"))
             defaults = owner.__struct_defaults__ if issubclass(owner, msgspec.Struct) else ()
             return [
                 *owner.__bases__,

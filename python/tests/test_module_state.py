@@ -16,7 +16,7 @@ from epochwright import Aborted, Client
 from epochwright.testing import Kit
 
 #: A change, and an expression that shows it.
-FILLINGS = {
+CHANGES = {
     "TABLE['new'] = 1": "TABLE",
     "TABLE.update(dict.fromkeys(range(100)))": "TABLE",
     "NESTED[0]['rows'].append(1)": "NESTED",
@@ -43,8 +43,6 @@ FILLINGS = {
     "Tier.GOLD.value.append(1)": "Tier.GOLD.value",
     "append(1)": "append.__self__",
     "lazy().SEEN.append(1)": "lazy().SEEN",
-}
-CHANGES = {
     "TABLE['a'] += 1": "TABLE",
     "del TABLE['a']": "TABLE",
     "TABLE.clear()": "TABLE",
@@ -56,7 +54,6 @@ CHANGES = {
     "COUNTS['a'] += 1": "COUNTS",
     "BYTES[0] = 5": "BYTES",
     "BYTES.extend(bytes(999))": "BYTES",
-    "DICE.random()": "hash(DICE.getstate()[1])",
     "global COUNT; COUNT += 1": "COUNT",
     "global COUNT; del COUNT": "COUNT",
     "Plain.count += 1": "Plain.count",
@@ -67,10 +64,13 @@ CHANGES = {
     "MODEL.value += 1": "MODEL",
     "SPACE.value += 1": "SPACE",
     "count(1)": "count(0)",
+    "ROWS[4321]['price'] = 0": "ROWS[4321]",
+}
+SOURCES = {
+    "DICE.random()": "hash(DICE.getstate()[1])",
     "next(TICKETS)": "0",
     "next_ticket()": "0",
     "draw()": "0",
-    "ROWS[4321]['price'] = 0": "ROWS[4321]",
 }
 Run = Callable[..., Any]
 
@@ -92,7 +92,7 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
         yield run
 
 
-@pytest.mark.parametrize(("change", "show"), (FILLINGS | CHANGES).items())
+@pytest.mark.parametrize(("change", "show"), (CHANGES | SOURCES).items())
 def test_an_aborted_calls_change_to_a_global_is_not_seen(run: Run, change: str, show: str) -> None:
     before = run(show=show)
     with pytest.raises(Aborted, match="refused|not_deterministic"):
@@ -100,16 +100,16 @@ def test_an_aborted_calls_change_to_a_global_is_not_seen(run: Run, change: str, 
     assert run(show=show) == before
 
 
-@pytest.mark.parametrize(("change", "show"), FILLINGS.items())
-def test_what_a_function_fills_in_is_its_own(run: Run, change: str, show: str) -> None:
+@pytest.mark.parametrize(("change", "show"), CHANGES.items())
+def test_a_change_lasts_as_long_as_its_call(run: Run, change: str, show: str) -> None:
     before = run(show=show)
     views = f"repr({show}), Script('a').run('', {show!r}), repr({show})"
     first, callee, last = ast.literal_eval(run(change, views))
-    assert first == last != before == callee == run(show=show)
+    assert first == callee == last != before == run(show=show)
 
 
-@pytest.mark.parametrize(("change", "show"), CHANGES.items())
-def test_any_other_change_aborts(run: Run, change: str, show: str) -> None:
+@pytest.mark.parametrize(("change", "show"), SOURCES.items())
+def test_drawing_from_a_shared_source_aborts(run: Run, change: str, show: str) -> None:
     before = run(show=show)
     with pytest.raises(Aborted, match="not_deterministic: a change to `.*` would outlive the call"):
         run(f"{change}; Script('b').run('', '0').strip()")
@@ -117,7 +117,7 @@ def test_any_other_change_aborts(run: Run, change: str, show: str) -> None:
 
 
 def test_a_loop_over_a_defaultdict_skips_nothing_when_its_callees_read_that(run: Run) -> None:
-    callee = "Script('a').run('[RATES[n] for n in range(50)]', '0')"
+    callee = "Script('a').run('', 'RATES[min(RATES)]')"
     assert run(show=f"sum(it for it in RATES.values() if {callee})") == "100"
     own = "RATES['x'], RATES['y'], RATES['z']; del RATES['x']"
     assert run(own, f"''.join(it for it in RATES if {callee})") == "'abcyz'"
@@ -127,6 +127,13 @@ def test_a_loop_over_a_defaultdict_skips_nothing_when_its_callees_read_that(run:
 def test_a_loop_over_what_was_filled_in_survives_its_calls(run: Run, fill: str, count: int) -> None:
     loop = f"sum(1 for _ in {fill.partition('.')[0]} if Script('a').run('', '0'))"
     assert run(fill, loop) == str(count)
+
+
+@pytest.mark.parametrize("fill", ["RATES.update(x=1)", "RECENT.update(c=3)", "QUEUE.append(0)"])
+def test_and_so_it_does_its_imports(run: Run, fill: str) -> None:
+    table, attempt = fill.partition(".")[0], "try: lazy('absent')\n except ImportError: pass"
+    code = f"global N; N = 0; {fill}\nfor _ in {table}:\n N += 1\n {attempt}"
+    assert run(code, f"len({table}) - N") == "0"
 
 
 def test_a_table_that_is_filled_on_first_use_agrees_with_its_flag(run: Run) -> None:
@@ -199,7 +206,7 @@ def test_beside_a_thread_no_change_aborts_a_call(tmp_path: Path) -> None:
 
 HIDDEN_FLAG = """
 import queue
-from epochwright import Abort, Entity
+from epochwright import Abort, Entity, Value
 
 DONE, TAXES, SEEN = queue.SimpleQueue(), {}, {}
 
@@ -208,10 +215,17 @@ def set_up():
         DONE.put(True)
         TAXES["vat"] = 19
 
-class Till(Entity):
-    def gross(self) -> int:
+class Item(Value):
+    def __post_init__(self) -> None:
         set_up()
+
+class Till(Entity):
+    def gross(self, item: Item | None) -> int:
+        SET_UP
         return 100 + TAXES.get("vat", 0)
+
+    def _prepare(self) -> None:
+        set_up()
 
     def note(self) -> None:
         SEEN[len(SEEN)] = 1
@@ -219,11 +233,23 @@ class Till(Entity):
 """
 
 
-def test_a_function_that_reaches_unwatched_state_keeps_all_its_changes(tmp_path: Path) -> None:
-    (app := tmp_path / "app.py").write_text(HIDDEN_FLAG)
+@pytest.mark.parametrize(
+    ("set_up", "item"),
+    [
+        ("set_up()", None),
+        ("eval('set' + '_up()')", None),
+        ("getattr(self, '_prepare')()", None),
+        ("if (done := globals()['DONE']).empty(): done.put(1); TAXES['vat'] = 19", None),
+        ("pass", {}),
+    ],
+)
+def test_a_function_that_reaches_unwatched_state_keeps_all_its_changes(
+    tmp_path: Path, set_up: str, item: object
+) -> None:
+    (app := tmp_path / "app.py").write_text(HIDDEN_FLAG.replace("SET_UP", set_up))
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
         for _ in range(5):
-            assert client.entity("till", "a").gross() == 119
+            assert client.entity("till", "a").gross(item=item) == 119
             assert pytest.raises(Aborted, client.entity("till", "a").note).value.code == "1"
 
 
@@ -246,8 +272,9 @@ def test_reading_a_rows_default_costs_no_restart(tmp_path: Path) -> None:
     assert not any("restarts" in it.read_text() for it in (tmp_path / "data/logs").iterdir())
 
 
-def test_the_kit_fails_where_a_worker_would_abort() -> None:
+def test_the_kit_fails_if_a_result_counts_on_an_earlier_calls_change() -> None:
     script = Kit(stateful_app.Script).entity(stateful_app.Script, "a")
     assert script.run("", "gross(100)") == "119"
     with pytest.raises(AssertionError, match="a change to a global variable"):
-        script.run("global COUNT; COUNT += 1", "0")
+        for _ in range(2):
+            script.run("global COUNT; COUNT += 1", "COUNT")
