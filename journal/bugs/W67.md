@@ -14,10 +14,12 @@ A review of the first fix found two gaps, which are closed. It tried no form wit
 A second review found two more. A repeat that spelled a default out no longer matched. And a model's member was left out although the function can tell that it was set.
 An independent check found that it still missed a `NamedTuple`'s new member, and confused records with like members. It now finds each record by the declared types.
 
+A call by name knows no types. It got `id_reused` if a dataclass in it had gained a member. And it tried the form in which earlier clients wrote a model, so an ID that was reused for a model with other defaults got the first reply.
+After `id_reused` it now reads the function's defaults from the gateway's OpenAPI document, and follows the same rule (`_repeats_by_name.py`).
+
 **Test.** `test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client` and the test after it, in `python/tests/test_repeats.py`.
 
 **Cost.** A call that really reuses an ID makes up to 64 more requests before it is rejected.
+An earlier client left out a model's unset members even if the function took a plain `dict`. The function can tell that call from today's, so its repeat gets `id_reused`.
 
-**Still open.** A call by name knows no types. It gets `id_reused` if a dataclass in it has gained a member, and `test_so_does_a_repeat_by_name` is expected to fail.
-To drop the member on a guess would give a different call the first one's reply, if the callee has another default. And it still tries the form in which earlier clients wrote a model.
-So if an ID is reused by mistake, for an unrelated model that differs only in members which were never set, the call gets the first reply.
+**Limits.** The document does not show what a factory makes, so by name an optional member without a default there is taken to be empty.

@@ -246,7 +246,7 @@ class Connection:
         ticket: int,
         target: tuple[str, str, str],
         arguments: bytes,
-        other_forms: Callable[[], list[bytes]] | None,
+        other_forms: Callable[[str | None], list[bytes] | None] | None,
         id: str | None,
         is_read: bool,
         traceparent: str | None,

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
+from . import _repeats_by_name
 from ._declaration import declare
 from ._entity import Entity
 from ._index import AsyncQuery, Query
@@ -23,8 +24,8 @@ class Call(NamedTuple):
     arguments: bytes
     decode_result: Callable[[bytes], Any]
     read_only: bool = False
-    #: See `_repeats.py`.
-    other_forms: Callable[[], list[bytes]] = list
+    #: See `_repeats.py`. If it returns `None`, it is called again with the OpenAPI document.
+    other_forms: Callable[[str | None], list[bytes] | None] = lambda _: []
 
 
 def remote_query(kind: type[Q], index: Query | str, send: Callable[[Call], Any]) -> Q:
@@ -75,9 +76,11 @@ class Remote:
 
         def call(*args: Any, **named: Any) -> Any:
             json = arguments.send(*args, **named)
-            others = functools.partial(
-                other_forms, arguments, json, earlier_form(arguments, args, named)
-            )
+            earlier = earlier_form(arguments, args, named)
+
+            def others(_: str | None) -> list[bytes]:
+                return other_forms(arguments, json, earlier)
+
             return send(Call(entity._name, key, name, json, decode, function.read_only, others))
 
         return call
@@ -87,6 +90,7 @@ def _call_by_name(entity: str, key: str, function: str, arguments: dict[str, Any
     json = sorted_json(arguments)
     # The caller may have changed its objects by the time that this is needed.
     short = sorted_json(arguments, as_earlier_by_name) if json.count(b"{") > 1 else json
-    return Call(
-        entity, key, function, json, msgspec.json.decode, False, lambda: [*{short} - {json}]
+    others = functools.partial(
+        _repeats_by_name.other_forms, (entity, function), arguments, json, short
     )
+    return Call(entity, key, function, json, msgspec.json.decode, False, others)

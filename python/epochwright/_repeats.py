@@ -23,11 +23,11 @@ from ._set_order import sorted_json
 from ._stored import is_identical
 
 #: Each costs a request, but only for a call that has got `id_reused`.
-_MAX_FORMS = 64
+MAX_FORMS = 64
 #: Changes decoded JSON in place.
-_Edit = Callable[[dict[str, Any]], None]
+Edit = Callable[[dict[str, Any]], None]
 #: The keys and indexes that lead to a part of decoded JSON.
-_Path = tuple[str | int, ...]
+Path = tuple[str | int, ...]
 
 #: How earlier clients wrote a model.
 _as_earlier = _unset.encoder(_unset.Form.EARLIER)
@@ -50,32 +50,33 @@ def other_forms(arguments: Arguments, json: bytes, earlier: bytes | None) -> lis
     if earlier and earlier != json:
         pairs = itertools.zip_longest(forms, _edited_forms(arguments, json, earlier))
         forms = [*dict.fromkeys(filter(None, itertools.chain(*pairs)))]
-    return forms[:_MAX_FORMS]
+    return forms[:MAX_FORMS]
+
+
+def edited(start: bytes, edits: Sequence[Edit]) -> bytes:
+    plain = msgspec.json.decode(start)
+    for edit in edits:
+        edit(plain)
+    return msgspec.json.encode(plain)
 
 
 def _edited_forms(arguments: Arguments, json: bytes, start: bytes) -> list[bytes]:
-    def edited(edits: Sequence[_Edit]) -> bytes:
-        plain = msgspec.json.decode(start)
-        for edit in edits:
-            edit(plain)
-        return msgspec.json.encode(plain)
-
     def is_same_call(form: bytes) -> bool:
         with contextlib.suppress(Exception, Abort):
             return is_identical(arguments.decode(form), arguments.decode(json))
         return False
 
-    def is_useful(edit: _Edit) -> bool:
-        return (form := edited([edit])) != unedited and is_same_call(form)
+    def is_useful(edit: Edit) -> bool:
+        return (form := edited(start, [edit])) != unedited and is_same_call(form)
 
-    unedited = edited(())
+    unedited = edited(start, ())
     groups = [[*filter(is_useful, it)] for it in _edits(arguments, msgspec.json.decode(start))]
-    choices = [*itertools.islice(_choices(groups[0], groups[1:]), 4 * _MAX_FORMS)]
-    forms = dict.fromkeys(map(edited, choices if start is json else [(), *choices]))
-    return [*itertools.islice(filter(is_same_call, forms), _MAX_FORMS)]
+    chosen = [*itertools.islice(choices(groups[0], groups[1:]), 4 * MAX_FORMS)]
+    forms = dict.fromkeys(edited(start, it) for it in (chosen if start is json else [(), *chosen]))
+    return [*itertools.islice(filter(is_same_call, forms), MAX_FORMS)]
 
 
-def _choices(parameters: list[_Edit], records: list[list[_Edit]]) -> Iterator[Sequence[_Edit]]:
+def choices(parameters: list[Edit], records: list[list[Edit]]) -> Iterator[Sequence[Edit]]:
     """New parameters and members are mostly added at the end."""
     yield from (parameters[:count] for count in range(len(parameters), 0, -1))
     yield from (parameters[count:] for count in range(1, len(parameters)))
@@ -87,22 +88,22 @@ def _choices(parameters: list[_Edit], records: list[list[_Edit]]) -> Iterator[Se
         yield from itertools.combinations(every, count)
 
 
-def _edits(arguments: Arguments, plain: dict[str, Any]) -> Iterator[list[_Edit]]:
+def _edits(arguments: Arguments, plain: dict[str, Any]) -> Iterator[list[Edit]]:
     """Those that add or leave out a parameter, and for each record those that drop a member."""
     yield [*_toggles(arguments)]
-    found: dict[Any, tuple[Any, list[_Path]]] = {}
+    found: dict[Any, tuple[Any, list[Path]]] = {}
     for kind, path in _records(plain, type_info(arguments.type)):
         if path:
             found.setdefault(kind.cls, (kind, []))[1].append(path)
     for kind, paths in found.values():
         places = enumerate(kind.fields, start=getattr(kind, "tag", None) is not None)
         unseen = (it for it in places if not _unset.shows_if_set(class_of(kind), it[1].name))
-        yield [functools.partial(_drop, paths, it.encode_name, place) for place, it in unseen]
+        yield [functools.partial(drop, paths, it.encode_name, place) for place, it in unseen]
 
 
-def _records(whole: Any, declared: kinds.Type) -> Iterator[tuple[Any, _Path]]:
+def _records(whole: Any, declared: kinds.Type) -> Iterator[tuple[Any, Path]]:
     """Each part of decoded JSON that may be a record, with that record's type."""
-    parts: list[tuple[Any, Any, _Path]] = [(whole, declared, ())]
+    parts: list[tuple[Any, Any, Path]] = [(whole, declared, ())]
     for plain, kind, path in parts:
         if not isinstance(plain, dict | list):
             continue
@@ -123,7 +124,7 @@ def _records(whole: Any, declared: kinds.Type) -> Iterator[tuple[Any, _Path]]:
         parts += ((plain[key], types[key], (*path, key)) for key in keys if key in types)
 
 
-def _toggles(arguments: Arguments) -> Iterator[_Edit]:
+def _toggles(arguments: Arguments) -> Iterator[Edit]:
     for it in (it for it in msgspec.structs.fields(arguments.type) if not it.required):
         default = it.default if it.default_factory is msgspec.NODEFAULT else it.default_factory()
         # A sentinel cannot be sent.
@@ -138,7 +139,7 @@ def _toggle(name: str, default: bytes, arguments: dict[str, Any]) -> None:
         arguments[name] = msgspec.json.decode(default)
 
 
-def _drop(paths: list[_Path], name: str, place: int, arguments: dict[str, Any]) -> None:
+def drop(paths: list[Path], name: str | int, place: str | int, arguments: dict[str, Any]) -> None:
     """A record that is an array also loses the members after this one."""
     for path in paths:
         # Another edit may have dropped the whole record.

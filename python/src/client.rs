@@ -32,7 +32,8 @@ type Answer = (u64, bool, String);
 /// For the thread that takes the answers. No other thread of a connection runs Python.
 enum Message {
     Answer(Answer),
-    NeedsForms(Py<PyAny>, oneshot::Sender<Vec<Vec<u8>>>),
+    /// With the OpenAPI document, once the function has asked for that by returning `None`.
+    NeedsForms(Arc<Py<PyAny>>, Option<String>, oneshot::Sender<Option<Vec<Vec<u8>>>>),
 }
 
 #[pyclass(frozen, module = "epochwright._native")]
@@ -134,9 +135,19 @@ impl Connection {
             let Some(other_forms) = other_forms.filter(|_| is_reused(&reply)) else {
                 return Ok(reply);
             };
-            let (give, forms) = oneshot::channel();
-            let _ = sender.send(Message::NeedsForms(other_forms, give));
-            let forms = forms.await.unwrap_or_default();
+            let other_forms = Arc::new(other_forms);
+            let make_forms = |document| {
+                let (give, forms) = oneshot::channel();
+                let _ = sender.send(Message::NeedsForms(other_forms.clone(), document, give));
+                async { forms.await.unwrap_or(Some(Vec::new())) }
+            };
+            let forms = match make_forms(None).await {
+                Some(forms) => forms,
+                None => {
+                    let document = client.openapi().await?.to_string();
+                    make_forms(Some(document)).await.unwrap_or_default()
+                }
+            };
             // An ID that is taken runs nothing, so another form can only fetch the first reply.
             for call in forms.iter().filter_map(|form| prepare(&client, form).ok()) {
                 let first = client.send(call).await?;
@@ -182,9 +193,9 @@ impl Connection {
         for message in messages {
             match message {
                 Message::Answer(answer) => answers.push(answer),
-                Message::NeedsForms(make, give) => {
-                    let _ =
-                        give.send(make.call0(py).and_then(|it| it.extract(py)).unwrap_or_default());
+                Message::NeedsForms(make, document, give) => {
+                    let forms = make.call1(py, (document,)).and_then(|it| it.extract(py));
+                    let _ = give.send(forms.unwrap_or(Some(Vec::new())));
                     // Only a poll that finds nothing leaves the waker behind.
                     waker.wake_by_ref();
                 }

@@ -19,6 +19,9 @@ from epochwright import Entity, Value
 class Patch(BaseModel):
     name: str | None = None
 
+class Note(BaseModel):
+    text: str = ""
+
 class Fee(Value):
     cents: int
     kind: str = "flat"
@@ -34,8 +37,8 @@ class Wallet(Entity):
         self.balance -= sum(fee.cents for fee in fees)
         return self.balance
 
-    def keep(self, note: dict) -> dict:
-        return note
+    def keep(self, note: Note | None) -> str:
+        return note.text
 
     def update(self, patch: Patch) -> None: ...
 
@@ -51,6 +54,10 @@ class Alert(Note):
     text: str = "beware"
 
 
+class Reminder(BaseModel):
+    text: str = "pay"
+
+
 def test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client(tmp_path):
     def write(source):
         app.write_text(source)
@@ -64,6 +71,9 @@ def test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client(tmp_p
         def deposit(id, *amounts):
             return client.entity(wallet, "a", id=id).deposit(*amounts)
 
+        def by_name(id, key="a"):
+            return client.entity("wallet", key, id=id)
+
         def charge(*members):
             return client.entity(wallet, "b", id="fee").charge([wallet._fee(*members)])
 
@@ -73,10 +83,12 @@ def test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client(tmp_p
             client.entity(wallet, "a", id="patch").update(wallet._patch(name=None))
         # Earlier clients sent a function's defaults, and left out a model's.
         assert client.entity("wallet", "a", id="old").deposit(amount=5, tags=[]) == 10
-        assert client.entity("wallet", "a", id="note").keep(note={}) == {}
-        assert client.entity("wallet", "a", id="note").keep(note=Note()) == {}
+        assert by_name("note").keep(note={}) == by_name("note").keep(note=Note()) == ""
+        for other in Alert(), Reminder():
+            with pytest.raises(Rejected, match="id_reused"):
+                by_name("note").keep(note=other)
         with pytest.raises(Rejected, match="id_reused"):
-            client.entity("wallet", "a", id="note").keep(note=Alert())
+            by_name("patch").update(patch={"name": None})
         assert deposit("old", 5) == 10
         assert charge(1) == -1
 
@@ -87,6 +99,9 @@ def test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client(tmp_p
         assert charge(1) == -1
         with pytest.raises(Rejected, match="id_reused"):
             charge(1, "flat", "late")
+        assert by_name("fee", "b").charge(fees=[wallet._fee(1)]) == -1
+        with pytest.raises(Rejected, match="id_reused"):
+            by_name("fee", "b").charge(fees=[wallet._fee(1, "flat", "late")])
         for other in [(6,), (5, ["gift"])]:
             with pytest.raises(Rejected, match="id_reused"):
                 deposit("old", *other)
@@ -118,7 +133,7 @@ PAYMENT = Payment(5, Money(1, "JPY")), {"cents": 5, "fee": {"cents": 1, "currenc
 
 def forms(entity, value):
     call = Remote(entity, "a", lambda call: call).take(it=value)
-    return [json.loads(form)["it"] for form in (call.arguments, *call.other_forms())]
+    return [json.loads(form)["it"] for form in (call.arguments, *call.other_forms(None))]
 
 
 @pytest.mark.parametrize(
@@ -137,11 +152,6 @@ def test_a_repeat_tries_the_form_of_an_earlier_version_or_client(value, first):
         def take(self, it: type(value)) -> None: ...
 
     assert first in forms(Till, value)
-
-
-@pytest.mark.xfail(strict=True, reason="W67: a call by name does not know the callee's defaults")
-def test_so_does_a_repeat_by_name():
-    assert PAYMENT[1] in forms("till", PAYMENT[0])
 
 
 def test_a_set_in_a_models_extra_member_is_sorted():

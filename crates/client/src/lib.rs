@@ -204,6 +204,12 @@ impl Client {
         self.get("/v1/status").await
     }
 
+    /// The body of `/v1/openapi.json`.
+    #[doc(hidden)]
+    pub async fn openapi(&self) -> Result<Value, Error> {
+        self.get("/v1/openapi.json").await
+    }
+
     /// What each function has recently done and cost, as `status` shows it. The format may change.
     pub async fn functions(&self) -> Result<Vec<Value>, Error> {
         let overview: Value = self.get("/v1/overview").await?;
