@@ -11,7 +11,7 @@ from msgspec import inspect as kinds
 from . import _ambient, _arithmetic, _native, _owners, _pydantic, _schema
 from ._action import Action, Failure, takers
 from ._declaration import Function, declare, to_json
-from ._entity import Abort, Entity
+from ._entity import Abort, Entity, find_hidden_aborts
 from ._hashing import all_parts, parts_of
 from ._job import JobResult
 from ._sorted_map import SortedMap
@@ -42,6 +42,7 @@ def application(
     _owners.claim(_owners.packages_of(by_name.values()))
     _ambient.guard()
     _arithmetic.adopt()
+    find_hidden_aborts()
     natives = [function.native for function in functions]
     fields = {
         name: (

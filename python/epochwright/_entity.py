@@ -1,5 +1,6 @@
 """The classes and decorators that an application is written with."""
 
+import builtins
 import inspect
 import random
 import re
@@ -44,21 +45,37 @@ class Abort(BaseException):
         return made
 
     def __init_subclass__(cls, **options: Any) -> None:
-        """The `__new__` of another base, such as `Exception`, does not call the one above."""
         super().__init_subclass__(**options)
-        make: Any = cls.__new__
-
-        def make_and_note(cls: type, /, *args: Any, **kwargs: Any) -> Any:
-            _native.note_abort(made := make(cls, *args, **kwargs))
-            return made
-
-        if make is not Abort.__new__:
-            cls.__new__ = staticmethod(make_and_note)  # type: ignore[method-assign, assignment]
+        _note_instances(cls)
 
     def __init__(self, code: str, message: str = "") -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
+
+
+def _note_instances(kind: Any) -> None:
+    """The `__new__` of another base, such as `Exception`, does not call that of `Abort`."""
+    if not (issubclass(type(kind), type) and issubclass(kind, Abort)):
+        return
+    make = kind.__new__
+
+    def make_and_note(cls: type, /, *args: Any, **kwargs: Any) -> Any:
+        _native.note_abort(made := make(cls, *args, **kwargs))
+        return made
+
+    if make is not Abort.__new__ and getattr(make, "__code__", None) is not make_and_note.__code__:
+        type.__setattr__(kind, "__new__", staticmethod(make_and_note))
+
+
+def find_hidden_aborts() -> None:
+    """Another base's `__init_subclass__` may not call that of `Abort`."""
+    kinds = [Abort]
+    for kind in kinds:
+        _note_instances(kind)
+        kinds += type.__subclasses__(kind)
+    if type(build := builtins.__build_class__) is not _native.ClassBuilder:
+        builtins.__build_class__ = _native.ClassBuilder(build, _note_instances)
 
 
 @dataclass_transform(frozen_default=True, field_specifiers=(msgspec.field,))

@@ -1,9 +1,10 @@
 //! Finds an `Abort` that a function has raised and caught. Raising one gives it a traceback.
 
 use parking_lot::Mutex;
+use pyo3::exceptions::PyBaseException;
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyWeakrefReference;
+use pyo3::types::{PyDict, PyTuple, PyType, PyWeakrefReference};
 
 use crate::frame::Frame;
 
@@ -21,6 +22,35 @@ pub(crate) fn note_abort(abort: Bound<'_, PyAny>) -> PyResult<()> {
         shared.push(reference);
     }
     Ok(())
+}
+
+/// Stands in for `__build_class__`, and shows each new class of exceptions to `see`. It is native
+/// because libraries look at the frame that defines a class.
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct ClassBuilder {
+    build: Py<PyAny>,
+    see: Py<PyAny>,
+}
+
+#[pymethods]
+impl ClassBuilder {
+    #[new]
+    fn new(build: Py<PyAny>, see: Py<PyAny>) -> Self {
+        Self { build, see }
+    }
+
+    #[pyo3(signature = (*args, **kwargs))]
+    fn __call__<'py>(
+        &self,
+        args: &Bound<'py, PyTuple>,
+        kwargs: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let made = self.build.bind(args.py()).call(args, kwargs)?;
+        if made.cast::<PyType>().map_or(Ok(false), |it| it.is_subclass_of::<PyBaseException>())? {
+            self.see.call1(args.py(), (&made,))?;
+        }
+        Ok(made)
+    }
 }
 
 fn shared(py: Python<'_>) -> Vec<Bound<'_, PyAny>> {

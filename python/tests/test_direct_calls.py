@@ -82,10 +82,26 @@ class Quiet(Exception):
 class Hidden(Quiet, Abort): ...
 
 
-@pytest.mark.xfail(strict=True, reason="W82: no hook of `Abort` runs for this class")
-def test_not_even_behind_a_base_that_hides_its_subclasses():
+def local_class():
+    class Local(Quiet, Abort): ...
+
+    return Local
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "Hidden",
+        "local_class()",
+        pytest.param(
+            'type("Made", (Quiet, Abort), {})',
+            marks=pytest.mark.xfail(strict=True, reason="W82: no hook runs for this class"),
+        ),
+    ],
+)
+def test_not_even_behind_a_base_that_hides_its_subclasses(kind):
     with pytest.raises(Aborted):
-        Kit(Purse).entity(Purse, "ada").catch("self._pay('Hidden()')")
+        Kit(Purse).entity(Purse, "ada").catch(f"self._pay('{kind}()')")
 
 
 def test_what_raises_no_abort_commits():
