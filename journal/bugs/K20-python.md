@@ -13,11 +13,13 @@ At first that compared annotations with `==`, which refused a tighter bound and 
 A `@read_only` function asks each callee whether it has changed anything, by a mark on the arguments, and aborts when it returns (`python/src/read_only.rs`).
 In a first attempt the callee aborted at once. A read that changed something and then aborted was so rejected, where the contract says `aborted`, and that was undone.
 
+Through `self`, it could still change a list in place that its caller had read, since that looked like the caller's own change. Such fields are now encoded before and after the call.
+
 **Test.** `test_an_abort_cannot_be_caught`, `test_what_a_read_only_function_calls_may_change_nothing` and the tests after it, in `python/tests/test_direct_calls.py`.
 
 **Cost.** Such programs now abort or do not load. A `@read_only` function waits for the calls whose results it ignores.
 
 **Limits.** A result that its caller ignores is checked only against constraints. No code can see it.
 
-**Still open.** A `@read_only` function that is called through `self` can change a list or a dict in place, if its caller has already read that field. The change commits as the caller's own would.
-Telling the two apart would take a copy of the field for each such call, which makes a loop over it quadratic. `test_not_even_in_a_list_that_its_caller_has_read` is expected to fail.
+**Still open.** Encoding a field around every call makes a loop over it quadratic, and would get correct calls set aside. So after 256 KiB in a run, only a function's first, second, fourth call and so on are checked.
+A change in another call commits as the caller's own would. `test_not_even_once_in_a_long_loop` is expected to fail.

@@ -39,6 +39,8 @@ class Codec:
         self.decode = decode = decoder(hint)
         #: What this encodes needs no `store`.
         self.proof = proof(hint, _encode, has_checks=bool(check))
+        #: Shows a change in place, and checks nothing.
+        self.picture = _encode
         #: Only a write needs the check, since what is stored has passed it.
         self._read_back = (lambda stored: check_part(check, decode(stored))) if check else decode
         self._has_datetime = any(isinstance(kind, kinds.DateTimeType) for kind in all_parts(hint))

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use epochwright_engine::{FieldId, FieldSchema, Scope, Stop, Stored, StoredEntity};
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyList};
 use smallvec::SmallVec;
 
@@ -42,11 +43,12 @@ pub(crate) struct Field {
     /// Raises if a decoded value lacks a part of the stored one, or breaks a constraint.
     check_parts: Py<PyAny>,
     additions: Option<Py<Additions>>,
-    /// These four are the members of a `Codec`, in `_stored.py`.
+    /// These five are the members of a `Codec`, in `_stored.py`.
     proof: Py<Proof>,
     store: Py<PyAny>,
     decode: Py<PyAny>,
     is_unchanged: Py<PyAny>,
+    picture: Py<PyAny>,
 }
 
 #[pymethods]
@@ -85,6 +87,7 @@ impl Field {
             store: method("store")?,
             decode: method("decode")?,
             is_unchanged: method("is_unchanged")?,
+            picture: method("picture")?,
         })
     }
 
@@ -310,6 +313,26 @@ impl Slot {
     }
 }
 
+/// A mutable value's encoding at one moment of a run.
+pub(crate) struct Picture {
+    field: Py<Field>,
+    value: Py<PyAny>,
+    /// `None` if the value could not be stored as it then was.
+    pub(crate) bytes: Option<PyBackedBytes>,
+}
+
+impl Picture {
+    fn of(py: Python<'_>, field: &Py<Field>, value: &Py<PyAny>) -> Self {
+        let bytes = field.get().picture.call1(py, (value,)).ok().and_then(|it| it.extract(py).ok());
+        Self { field: field.clone_ref(py), value: value.clone_ref(py), bytes }
+    }
+
+    pub(crate) fn is_outdated(&self, py: Python<'_>) -> bool {
+        let now = || Self::of(py, &self.field, &self.value).bytes;
+        self.bytes.as_ref().is_some_and(|then| now().is_some_and(|now| now != *then))
+    }
+}
+
 /// The fields that one run of a function has used.
 #[derive(Default)]
 pub(crate) struct Fields {
@@ -343,6 +366,12 @@ impl Fields {
     /// How many are in use.
     pub(crate) fn used(&self) -> usize {
         self.current.len()
+    }
+
+    /// One of each mutable value that is in use.
+    pub(crate) fn pictures(&self, py: Python<'_>) -> Vec<Picture> {
+        let mutable = self.current.iter().filter(|slot| !slot.field.get().is_immutable());
+        mutable.map(|slot| Picture::of(py, &slot.field, &slot.value)).collect()
     }
 
     /// Whether one has changed that came into use after the first `used`.

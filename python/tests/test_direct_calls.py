@@ -190,10 +190,23 @@ def test_nor_may_one_that_is_called_through_self(code):
     auditor.run(f"{code}, self.peek('self.notes'), {code}, Purse('ada').add(1)")
 
 
-@pytest.mark.xfail(strict=True, reason="K20: it cannot be told from the caller's own change")
 def test_not_even_in_a_list_that_its_caller_has_read():
     with pytest.raises(CallError, match="not_read_only"):
         Kit(Auditor).entity(Auditor, "a").run("self.notes, self.peek('self.notes.append(1)')")
+
+
+def test_but_the_callers_own_changes_are_not_held_against_it():
+    loop = "[(it.notes.append(1), it.peek('self.notes')) for it in [self] * 1000]"
+    Kit(Auditor).entity(Auditor, "a").run(loop)
+
+
+@pytest.mark.xfail(strict=True, reason="K20: a long loop over a large field is only sampled")
+def test_not_even_once_in_a_long_loop():
+    turns = "zip([self] * 99, ['0'] * 98 + ['self.notes.pop()'])"
+    with pytest.raises(CallError, match="not_read_only"):
+        Kit(Auditor).entity(Auditor, "a").run(
+            f"self.notes.extend(range(9999)), [it.peek(code) for it, code in {turns}]"
+        )
 
 
 Positive = Annotated[int, Meta(gt=0)]
