@@ -70,7 +70,9 @@ def _shape(plain: Any) -> _Shape:
 
 
 def _members(plain: Any) -> dict[Any, Any]:
-    return plain if isinstance(plain, dict) else dict(enumerate(plain)) if type(plain) is list else {}
+    return (
+        plain if isinstance(plain, dict) else dict(enumerate(plain)) if type(plain) is list else {}
+    )
 
 
 def _missing(whole: Any, short: Any, path: Path) -> Iterator[Path]:
@@ -109,7 +111,9 @@ class _Api:
 
 def _may_read(schema: Any, plain: Any) -> bool:
     kind, members = "object" if isinstance(plain, dict) else "array", _members(plain)
-    known = ((members[it], _member(schema, it)) for it in schema.get("properties", ()) & members.keys())
+    known = (
+        (members[it], _member(schema, it)) for it in schema.get("properties", ()) & members.keys()
+    )
     return (
         kind in schema.get("type", kind)
         and members.keys() >= {*schema.get("required", ())}

@@ -57,7 +57,7 @@ class SavedNames(Saved):
     def undo(self) -> Change | None:
         if not (made := self._changed()):
             return None
-        self._write(old := {name: self.contents.get(name, MISSING) for name in made})
+        self._write({name: self.contents.get(name, MISSING) for name in made})
         return Change(f"{self.name}.{next(iter(made))}", lambda: self._write(made))
 
     def ignore_changes(self) -> bool:

@@ -66,7 +66,8 @@ pub(crate) fn call_read_only<'py>(
     });
     let take_pictures = |Frame { py, changes, fields, .. }: &mut Frame<'_>| {
         let pictures = fields.pictures(*py);
-        let sizes = pictures.iter().map(|it| it.bytes.as_ref().map_or(PICTURE_BYTES, |it| it.len()));
+        let sizes =
+            pictures.iter().map(|it| it.bytes.as_ref().map_or(PICTURE_BYTES, |it| it.len()));
         changes.picture_bytes += sizes.sum::<usize>();
         Ok(pictures)
     };
@@ -81,7 +82,10 @@ pub(crate) fn call_read_only<'py>(
     Frame::if_running(|frame| frame.changes.asks_callees = asked);
     let result = result?;
     Frame::with(|Frame { py, changes, fields, .. }| {
-        if changes.count != count || fields.has_changed_beyond(*py, used)? || pictures.iter().any(|it| it.is_outdated(*py)) {
+        if changes.count != count
+            || fields.has_changed_beyond(*py, used)?
+            || pictures.iter().any(|it| it.is_outdated(*py))
+        {
             changes.culprit.get_or_insert(name);
         }
         Ok(result)

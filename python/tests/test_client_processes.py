@@ -137,7 +137,7 @@ assert type(blocks[1].rows[0]) is frozenset
 
 # An earlier client sent the default too.
 from epochwright._remote import Remote
-(earlier,) = Remote(Hall, "k", lambda call: call.other_forms()).book(blocks)
+(earlier,) = Remote(Hall, "k", lambda call: call.other_forms(None)).book(blocks)
 assert b'"spare":["a","b","c","d","e","f","g","h"]' in earlier
 print(earlier)
 """

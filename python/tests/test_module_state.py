@@ -55,10 +55,10 @@ CHANGES = {
     "BYTES[0] = 5": "BYTES",
     "BYTES.extend(bytes(999))": "BYTES",
     "global COUNT; COUNT += 1": "COUNT",
-    "global COUNT; del COUNT": "COUNT",
+    "global COUNT; del COUNT": "globals().get('COUNT')",
     "Plain.count += 1": "Plain.count",
     "PLAIN.value += 1": "PLAIN.value",
-    "PLAIN.__dict__ = {}": "PLAIN.value",
+    "PLAIN.__dict__ = {}": "vars(PLAIN)",
     "SLOTTED.value += 1": "SLOTTED",
     "STRUCT.value += 1": "STRUCT",
     "MODEL.value += 1": "MODEL",
@@ -275,6 +275,6 @@ def test_reading_a_rows_default_costs_no_restart(tmp_path: Path) -> None:
 def test_the_kit_fails_if_a_result_counts_on_an_earlier_calls_change() -> None:
     script = Kit(stateful_app.Script).entity(stateful_app.Script, "a")
     assert script.run("", "gross(100)") == "119"
-    with pytest.raises(AssertionError, match="a change to a global variable"):
+    with pytest.raises(AssertionError, match="is not deterministic.*a global variable"):
         for _ in range(2):
             script.run("global COUNT; COUNT += 1", "COUNT")
