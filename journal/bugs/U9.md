@@ -46,7 +46,7 @@ Another check read that change, and ran the tests of `sale.rs` on the embedded l
 
 They failed in the same way after jobs and indexes were added, which is no regression. Builds from before and after both took 43 s to set the spinning read aside, side by side on two busy cores.
 
-**Two later failures are open too.** Each came once, in the same full run, and neither has been traced.
+**Two later failures** each came once, in the same full run.
 
 - `an_osd_that_went_back_in_place_makes_no_majority_with_one_that_is_behind`: its first write, with two OSDs, timed out after 120 s. Twelve further runs did not repeat that.
-- `calls_that_end_their_process_without_a_trace_are_set_aside`: the calls of the case `vanish` had no final replies after 120 s. The workers had quarantined a request, since no function was blamed for their ends. That resembles [K68](unexplained.md).
+- `calls_that_end_their_process_without_a_trace_are_set_aside`: the calls of the case `vanish` had no final replies after 120 s. That was a bug of the system, [H89](H89.md).

@@ -11,4 +11,3 @@ Each was seen in the runs that its account describes, and was not traced to a ca
 | K65 | New clusters of 96 workers on Ceph took 45 s to start, or had not started after minutes. One shrank to 21 workers without a fault. | [The commit path](../commit-path.md#what-is-left), [real clusters](../real-swaps.md#left-over-from-separate-machines), [separate machines](../separate-machines.md#also-seen-and-not-traced) |
 | K66 | A growth from 64 to 96 workers had not finished after 70 s, and a healthy worker was evicted. | [The whole sale](../whole-sale.md#in-turns-with-cd38d0cb) |
 | K67 | Commits paused for 27 s after a lost zone, for 6.6 and 12.1 s on a flaky store, and for 4.4 s around a zone's cut. | [The lost zone](../commit-path.md#a-lost-zone), [H55](H55.md), [the cut](../standbys-first.md#why-a-returning-zone-paused-commits) |
-| K68 | `a_call_that_crashes_after_thousands_of_reads_is_set_aside` once waited in vain for 120 s. It then passed 25 times under load. | [A check of versions](../executable-version.md#an-independent-check) |

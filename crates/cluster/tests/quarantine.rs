@@ -19,8 +19,9 @@ struct Readers {
     whole: ControlLog,
     trimmed: ControlLog,
     offset: u64,
-    /// That of the next crash report.
+    /// Those of the next crash report.
     reach: u32,
+    was_looking_ahead: bool,
 }
 
 impl Readers {
@@ -63,6 +64,7 @@ impl Readers {
             view,
             reach: self.reach,
             was_predicted: false,
+            was_looking_ahead: self.was_looking_ahead,
         };
         self.append(&ControlRecord::CrashReport(crash_report));
     }
@@ -82,6 +84,7 @@ impl Readers {
                 view,
                 reach: 0,
                 was_predicted: false,
+                was_looking_ahead: false,
             };
             self.append(&ControlRecord::CrashReport(crash_report));
         }
@@ -211,6 +214,7 @@ fn a_function_that_hung_on_a_prediction_gets_no_more_unless_it_also_hangs_alone(
             view: log.whole.view_number(),
             reach: 0,
             was_predicted,
+            was_looking_ahead: false,
         }));
         log.view(&["a"]);
     };
@@ -238,6 +242,20 @@ fn a_long_suspect_lasts_for_its_reach_and_guesses_less_after_each_harm() {
         log.view(&["a"]);
         assert_eq!(log.decision(24_000), Some(IsolatedRetry(0)));
         let cool_down = log.trimmed.decisions().cool_down(3, Duration::ZERO);
+        assert_eq!(cool_down.safe_reach[&CALL], safe_reach);
+        log.was_looking_ahead = true;
+    }
+}
+
+#[test]
+fn a_long_suspect_guesses_as_far_after_a_second_usual_run() {
+    let mut log = Readers::default();
+    log.view(&["a"]);
+    for (reach, safe_reach) in [(20_000, 20_000), (20_000, 20_000), (19_000, 19_000), (0, 19_000)] {
+        log.reach = reach;
+        log.report_crash("a", Hung, false);
+        log.view(&["a"]);
+        let cool_down = log.whole.decisions().cool_down(1, Duration::ZERO);
         assert_eq!(cool_down.safe_reach[&CALL], safe_reach);
     }
 }
@@ -300,6 +318,7 @@ fn the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over() {
         view: log.whole.view_number(),
         reach: 0,
         was_predicted: false,
+        was_looking_ahead: false,
     }));
     assert_eq!(log.crash_in_each(&[], Hung).shed_functions, accused, "one that names none");
 }

@@ -217,8 +217,8 @@ pub(crate) struct MemoryTuning {
 
 /// Containing calls that hang or crash.
 pub(crate) struct GuardTuning {
-    /// Crash markers are written only in this many epochs of each view. A call that kills its
-    /// worker does so again just after the recovery, and a steady worker never touches its disk.
+    /// Crash markers are written only in this many epochs of each view, and while input is screened. A call that kills its
+    /// worker does so again just after the recovery, or after its hold. A steady worker never touches its disk.
     pub(crate) crash_marker_epochs: u32,
     /// The pause between attempts to append a crash report.
     pub(crate) report_retry_pause: Duration,

@@ -106,7 +106,12 @@ impl Quarantine {
         suspect.ending = match (suspect.safe_reach(), *reach) {
             _ if is_kill => Ending::Killed,
             // It has done harm on guesses again, which must end after a few times.
-            (Some(earlier), _) => Ending::StoppedAt((earlier / 8).min(*reach)),
+            (Some(earlier), _) if crash_report.was_looking_ahead => {
+                Ending::StoppedAt((earlier / 8).min(*reach))
+            }
+            // Its view began before the first report had come, so this was another usual run.
+            (Some(earlier), 0) => Ending::StoppedAt(earlier),
+            (Some(earlier), _) => Ending::StoppedAt(earlier.min(*reach)),
             (None, 0) => Ending::Stopped,
             (None, _) => Ending::StoppedAt(*reach),
         };
@@ -459,6 +464,7 @@ mod tests {
                     view: views,
                     reach: 0,
                     was_predicted: false,
+                    was_looking_ahead: false,
                 };
                 assert!(quarantine.accept(&report, 0));
             }
@@ -530,6 +536,7 @@ mod tests {
                     view,
                     reach: 0,
                     was_predicted: false,
+                    was_looking_ahead: false,
                 };
                 assert!(quarantine.accept(&report, 0));
             }

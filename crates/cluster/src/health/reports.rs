@@ -36,6 +36,9 @@ pub struct CrashReport {
     /// See [`Monitor::predicted`](epochwright_engine::Monitor::predicted).
     #[serde(default)]
     pub was_predicted: bool,
+    /// See [`Monitor::looks_ahead`](epochwright_engine::Monitor::looks_ahead).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_looking_ahead: bool,
 }
 
 /// The requests that one worker is about to run. It replaces that worker's previous screened batch,

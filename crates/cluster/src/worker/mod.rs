@@ -192,6 +192,12 @@ impl Worker {
         }
     }
 
+    /// Whether input is being screened, so that a call which kills its worker may run late in a view.
+    pub fn screens_input(&self) -> bool {
+        let quarantine = self.context.history.log().quarantine();
+        quarantine.streak.screens() || quarantine.screens_some()
+    }
+
     /// What to tell the coordinators.
     pub fn condition(&self) -> Condition {
         let activity = match self.phase {

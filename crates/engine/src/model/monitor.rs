@@ -51,6 +51,9 @@ pub trait Monitor: Send {
     /// The running transaction has made this many calls and reads of maps. It is told only of many.
     fn reached(&self, _reach: u32) {}
 
+    /// The run only [looks for the entities](crate::CoolDown::safe_reach) that an isolated retry needs.
+    fn looks_ahead(&self) {}
+
     /// The running transaction has been given a predicted row or a guess, so even correct code may not end.
     /// From now on the run may be [interrupted](crate::Application::interrupt).
     fn predicted(&self) {}

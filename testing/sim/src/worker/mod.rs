@@ -86,6 +86,7 @@ impl Process {
             view,
             reach: 0,
             was_predicted: false,
+            was_looking_ahead: false,
         }
     }
 

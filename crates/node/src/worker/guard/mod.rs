@@ -106,6 +106,7 @@ impl CallSlot {
             view,
             reach: 0,
             was_predicted: false,
+            was_looking_ahead: false,
         }
     }
 }
@@ -120,6 +121,8 @@ pub(super) struct CallGuard {
     progress: hangs::EngineProgress,
     /// See [`Monitor::reached`].
     reach: AtomicU32,
+    /// See [`Monitor::looks_ahead`].
+    is_looking_ahead: AtomicBool,
     /// How often the run has been [given a guess](Monitor::predicted).
     guesses: AtomicU32,
     /// The last run that was told to stop.
@@ -158,6 +161,7 @@ impl CallGuard {
             slot,
             progress: hangs::EngineProgress::default(),
             reach,
+            is_looking_ahead: false.into(),
             charged,
             guesses,
             interrupted,
@@ -191,13 +195,18 @@ impl CallGuard {
         }
     }
 
+    /// Each run of the next epochs leaves a crash marker.
+    pub(super) fn keep_crash_markers(&self) {
+        self.crash_marker_epochs.store(TUNING.guard.crash_marker_epochs, Relaxed);
+    }
+
     pub(super) fn observe(&self, observation: &Observation) {
         match observation {
             Observation::View(view) => {
                 self.slot.view.store(view.number, Relaxed);
                 self.has_recovered.store(false, Relaxed);
                 self.crash_marker.view.store(view.number, Relaxed);
-                self.crash_marker_epochs.store(TUNING.guard.crash_marker_epochs, Relaxed);
+                self.keep_crash_markers();
             }
             Observation::Recovered(_) => self.has_recovered.store(true, Relaxed),
             Observation::Epoch { .. } => {

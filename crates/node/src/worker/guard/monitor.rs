@@ -94,6 +94,7 @@ impl Monitor for CallMonitor {
             self.has_left_crash_marker.set(true);
         }
         self.guard.reach.store(0, Relaxed);
+        self.guard.is_looking_ahead.store(false, Relaxed);
         self.guard.guesses.store(0, Relaxed);
         self.guard.slot.enter(self.runs.get(), running);
         IN_APPLICATION.set(true);
@@ -114,6 +115,10 @@ impl Monitor for CallMonitor {
 
     fn reached(&self, reach: u32) {
         self.guard.reach.store(reach, Relaxed);
+    }
+
+    fn looks_ahead(&self) {
+        self.guard.is_looking_ahead.store(true, Relaxed);
     }
 
     fn predicted(&self) {

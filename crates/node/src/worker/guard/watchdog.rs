@@ -166,7 +166,8 @@ fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: Crash
     let reach = guard.reach.load(Relaxed);
     let is_stuck = reach == 0 && crash_kind != CrashKind::Starved;
     let was_predicted = guard.guesses.load(Relaxed) > 0 && (is_stuck || guard.is_interrupted());
-    let crash_report = CrashReport { reach, was_predicted, ..crash_report };
+    let was_looking_ahead = guard.is_looking_ahead.load(Relaxed);
+    let crash_report = CrashReport { reach, was_predicted, was_looking_ahead, ..crash_report };
     let (done, reported) = mpsc::channel();
     // Report on a new thread, because the call may hold any lock.
     let reporter = Arc::clone(&guard);

@@ -118,23 +118,46 @@ fn a_starved_worker_lets_others_commit_before_it_has_judged_a_call_that_spins() 
     });
 }
 
-#[test]
-fn a_call_that_spins_while_its_worker_is_evicted() {
-    let rig = Rig::start(3);
+/// Waits for a worker that has spun for a second.
+fn spinning_worker(rig: &Rig) -> u32 {
     let pids = Vec::from_iter(rig.cluster.manifest().with_role(Role::Worker).map(|it| it.pid));
     // The process's user time, in hundredths of a second.
     let ticks = |pid: &u32| -> Option<u64> {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         stat.rsplit_once(") ")?.1.split(' ').nth(11)?.parse().ok()
     };
+    *eventually("a run", || pids.iter().find(|pid| ticks(pid) > Some(100)))
+}
+
+#[test]
+fn a_call_that_spins_while_its_worker_is_evicted() {
+    let rig = Rig::start(3);
     thread::scope(|scope| {
         scope.spawn(|| contain(&rig, &["spin"]));
-        let pid = eventually("a run", || pids.iter().find(|pid| ticks(pid) > Some(100)));
+        let pid = spinning_worker(&rig);
         signal(pid, "SIGSTOP");
         thread::sleep(Duration::from_millis(1500));
         signal(pid, "SIGCONT");
     });
     check_retry_elsewhere(&rig, "Hung");
+}
+
+#[test]
+fn a_long_call_that_is_reported_only_after_its_heir_has_begun_it_is_set_aside() {
+    let (rig, began) = (Rig::start(3), Instant::now());
+    let bad = [line("bad", "", "survey", json!({"count": 20_000, "vice": "spin"}))];
+    thread::scope(|scope| {
+        let replies = scope.spawn(|| rig.client.insist(&bad));
+        let pid = spinning_worker(&rig);
+        signal(pid, "SIGSTOP");
+        eventually("an eviction", || {
+            (rig.client.status()?["workers"].as_array()?.len() < 3).then_some(())
+        });
+        signal(pid, "SIGCONT");
+        assert_eq!(replies.join().unwrap()[0]["error"]["code"], "set_aside");
+    });
+    // It stops three workers, and commits are owed only after each.
+    assert!(began.elapsed() < 2 * PROMISED);
 }
 
 #[test]
@@ -261,6 +284,33 @@ fn calls_that_end_their_process_without_a_trace_are_set_aside() {
 }
 
 #[test]
+fn a_call_that_vanishes_is_set_aside_although_screening_has_held_it() {
+    let mut rig = Rig::start(1);
+    rig.cluster.stop().unwrap();
+    rig.cluster.start_again(&["--workers", "1"]).unwrap();
+    let screenings = |rig: &Rig| rig.log("worker-0").matches("input is screened").count();
+    for kill in 0.. {
+        rig.client.call(&format!("before-{kill}"), "1", "add");
+        if screenings(&rig) > 0 {
+            break;
+        }
+        rig.cluster.kill("worker-0").unwrap();
+    }
+    let mut ids = (0..).map(|n| format!("beside-{n}"));
+    let mut epoch = || rig.client.call(&ids.next().unwrap(), "1", "add")["position"][0].as_u64();
+    // A view's first 256 epochs always leave crash markers. Other calls use those up in each hold.
+    let last_marked = epoch().map(|first| first + 256);
+    while epoch() <= last_marked {}
+    thread::scope(|scope| {
+        let (began, bad) = (Instant::now(), scope.spawn(|| contain(&rig, &["vanish"])));
+        while !bad.is_finished() {
+            epoch();
+        }
+        assert!(began.elapsed() < 2 * PROMISED);
+    });
+}
+
+#[test]
 fn a_call_that_waits_for_its_crashing_thread_is_set_aside_without_a_supervisor() {
     let rig = Rig::start(3);
     contain(&rig, &["overflow on a thread"]);
@@ -300,12 +350,21 @@ fn crashes_of_threads_that_may_not_be_the_calls_count_as_kills() {
     }
 }
 
-#[test]
-fn a_call_that_crashes_after_thousands_of_reads_is_set_aside() {
+fn is_set_aside_after_thousands_of_reads(vice: &str) {
     let (rig, began) = (Rig::start(2), Instant::now());
-    let bad = [line("bad", "", "survey", json!({"count": 20_000, "vice": "abort"}))];
+    let bad = [line("bad", "", "survey", json!({"count": 20_000, "vice": vice}))];
     assert_eq!(rig.client.insist(&bad)[0]["error"]["code"], "set_aside");
     assert!(began.elapsed() < PROMISED);
+}
+
+#[test]
+fn a_call_that_crashes_after_thousands_of_reads_is_set_aside() {
+    is_set_aside_after_thousands_of_reads("abort");
+}
+
+#[test]
+fn a_call_that_spins_after_thousands_of_reads_is_set_aside() {
+    is_set_aside_after_thousands_of_reads("spin");
 }
 
 /// Sends a slow, innocent call, applies `strike` to each of its first runs, and returns its reply.
