@@ -6,6 +6,11 @@
 
 **Cause.** The engine's thread logs each new view with a blocking write.
 
-**Still open.** No fix was tried. The one to try: write lines on a thread of their own, and drop them when its queue is full. A worker's last words before a restart or a halt must still get out.
+**Fix.** Every process writes the runtime's lines on a thread of its own. Whoever logs waits up to 20 ms for the line, so a process that dies next has normally said why. Once a line is late, nobody waits until the thread has caught up.
+Beyond 4 MiB, lines are dropped, and a later line counts them. A process waits for up to a second for late lines before it ends or restarts. The watch for [hangs](K40.md) no longer needs to know of standard error.
 
-**Test.** `a_worker_that_cannot_log_goes_on_committing` is expected to fail.
+We did not use `tracing-appender`. It never waits, so an abort or a kill would often lose the line that explains it.
+
+**Test.** `a_worker_that_cannot_log_goes_on_committing` was expected to fail before. It also checks that the worker does not restart, and that its lines come out afterwards.
+
+**Cost.** One more thread. If the output is behind, a process that is killed loses the lines that wait.

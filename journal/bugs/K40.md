@@ -14,7 +14,7 @@ Four such hangs would take 40 s. So the first record starts screening at once, a
 Another client waited for at most 16.4 s with three workers, and 10.1 s with one.
 In the case that first showed the bug, the longest pause of a minute is now 10.9 s. Its script allowed only 10 s, as if the hang were in a function. We kept the longer limit, since honest work must not reach it, and these tests allow the promised 30 s.
 
-A review found that workers also restarted while they only waited for a full standard error. That time is no longer charged, which `a_worker_that_waits_to_log_does_not_restart` tests.
+A review found that workers also restarted while they only waited for a full standard error. They [no longer wait](H86.md).
 
 **Cost.** The control log has one more kind of record. Honest work of over 10 s of CPU time between two calls now restarts its worker. We know of none. In case there is some, a recovery and every sixteenth hang in a row get 20 s, and `--call-time` raises all three limits.
 

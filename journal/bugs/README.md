@@ -245,8 +245,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H81](H81.md) | An interrupted `upgrade --dir` stopped the cluster | fixed |
 | [H82](H82.md) | Actions and upgrades stopped after the certificate authority was replaced | fixed |
 | [H83](H83.md) | `upgrade` waited silently beside an old `drain` | fixed |
-| [H86](H86.md) | A stalled reader of standard error stops commits | open |
+| [H86](H86.md) | A stalled reader of standard error stops commits | fixed |
 | [H87](H87.md) | A loop that makes a call in each turn was never interrupted | fixed |
+| [H89](H89.md) | A call that screening had held could kill workers for ever | fixed |
 
 ## Other broken promises
 
@@ -347,6 +348,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K57](K57.md) | Returning workers wait for standbys that are loading | fixed |
 | [K58](K58.md) | A move of the log into Kafka can be spoilt | open |
 | [K60](K60.md) | 17 balances of a sale were never explained | likely explained |
+| [K68](K68.md) | A long call that was reported late was not set aside | fixed |
 | [K69](K69.md) | A bystander beside a flood had calls shed on a starved machine | fixed |
 
 ## Suspicions that had not been confirmed

@@ -118,8 +118,9 @@ pub fn main_with<S: Subcommands>(
         eprintln!("error: cannot write to {}: {error}", file.display());
         return ExitCode::FAILURE;
     }
-    crate::logging::start(application.clone(), arguments.log_json);
-    match run(arguments, application) {
+    let outcome = run(arguments, application);
+    crate::logging::flush();
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -132,13 +133,14 @@ fn run<S: Subcommands>(
     arguments: Arguments<S>,
     application: Arc<dyn Application>,
 ) -> anyhow::Result<()> {
-    raise_open_file_limit();
     let command = arguments.command;
+    if matches!(command, Command::Worker(_)) {
+        crate::worker::mark_runtime_threads();
+    }
+    crate::logging::start(application.clone(), arguments.log_json)?;
+    raise_open_file_limit();
     match &command {
-        Command::Worker(args) => {
-            crate::worker::mark_runtime_threads();
-            args.memory_limit().into_iter().for_each(crate::heap::set_limit);
-        }
+        Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),
         // A gateway's only state is the calls in flight.
         Command::Gateway(_) => crate::heap::set_expected_bytes(TUNING.heap.slack_bytes),
         _ => {}

@@ -17,6 +17,7 @@ pub(crate) struct Tuning {
     pub(crate) upgrade: UpgradeTuning,
     pub(crate) stats: StatsTuning,
     pub(crate) functions: FunctionsTuning,
+    pub(crate) logging: LoggingTuning,
     pub(crate) webhook: WebhookTuning,
     pub(crate) intake: IntakeTuning,
     pub(crate) topics: TopicsTuning,
@@ -445,6 +446,16 @@ pub(crate) struct FunctionsTuning {
     pub(crate) warning_interval: Duration,
 }
 
+/// The runtime's own log lines.
+pub(crate) struct LoggingTuning {
+    /// How long a thread waits for its line to be written. It is too short to get a worker evicted.
+    pub(crate) patience: Duration,
+    /// Bounds the memory of lines that are late. It is about 20,000 of them.
+    pub(crate) queued_bytes: usize,
+    /// How long a process waits for those before it ends or restarts.
+    pub(crate) flush_timeout: Duration,
+}
+
 /// The `webhook` subcommand.
 pub(crate) struct WebhookTuning {
     /// How far beyond an event that has not been accepted it reads, so that one slow entity does
@@ -499,6 +510,11 @@ pub(crate) const TUNING: Tuning = Tuning {
         page_ids: 16_000,
         lookups: 64,
         save_interval: Duration::from_secs(1),
+    },
+    logging: LoggingTuning {
+        patience: Duration::from_millis(20),
+        queued_bytes: 4 << 20,
+        flush_timeout: Duration::from_secs(1),
     },
     webhook: WebhookTuning {
         window_events: 4096,

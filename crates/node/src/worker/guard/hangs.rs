@@ -4,7 +4,6 @@
 //! another for good. The time is charged as a call's is, so a stopped or starved thread never counts as hung.
 
 use std::fs::File;
-use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, mpsc};
@@ -14,7 +13,6 @@ use std::time::Duration;
 use anyhow::Context;
 use epochwright_cluster::{ControlRecord, TUNING as CLUSTER_TUNING};
 use epochwright_log::Stream;
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::CallGuard;
 use super::watchdog::{Usage, replace_process};
@@ -72,7 +70,7 @@ fn await_hang(guard: &CallGuard, stat: &File) -> Duration {
         let Some(usage) = Usage::read(stat) else { continue };
         let patience = guard.progress.patience.load(Relaxed);
         let count = guard.progress.count.load(Relaxed);
-        if count != last_count || patience == 0 || guard.slot.read().is_some() || is_stderr_full() {
+        if count != last_count || patience == 0 || guard.slot.read().is_some() {
             used = Duration::ZERO;
         } else {
             // A guest's kernel may count a pause of the whole machine as CPU time.
@@ -83,12 +81,6 @@ fn await_hang(guard: &CallGuard, stat: &File) -> Duration {
         }
         (last_count, last_cpu) = (count, usage.cpu);
     }
-}
-
-/// The engine may then only be waiting to log a line, and a new process would wait too.
-fn is_stderr_full() -> bool {
-    let stderr = std::io::stderr();
-    poll(&mut [PollFd::new(stderr.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO) == Ok(0)
 }
 
 fn report_and_restart(guard: Arc<CallGuard>, used: Duration) {

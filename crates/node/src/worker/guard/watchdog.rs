@@ -185,6 +185,7 @@ pub(in crate::worker) static IS_STOPPING: AtomicBool = AtomicBool::new(false);
 
 /// Restarts the program with the same arguments. The cluster sees that as a crash.
 pub(in crate::worker) fn replace_process() -> ! {
+    crate::logging::flush();
     if IS_STOPPING.load(Relaxed) {
         // A new process would forget that, and take partitions again. `exit` would run the handler
         // that reports a call.

@@ -35,24 +35,18 @@ fn fail_over_to_a_worker_that_cannot_log() -> (bool, bool) {
     while !has_committed && began.elapsed() < Duration::from_secs(30) {
         has_committed = rig.client.attempt(&call).is_some();
     }
-    eventually("a commit", || {
+    let mut lines = String::new();
+    eventually("a commit, and the lines that had to wait", || {
         let replies = rig.client.attempt(&call);
-        pipe.read_to_end(&mut Vec::new()).unwrap_err();
-        replies
+        pipe.read_to_string(&mut lines).unwrap_err();
+        replies.filter(|_| lines.rsplit("\n\n").next().unwrap().contains("recovered"))
     });
     (has_committed, fs::exists(path).unwrap())
 }
 
 #[test]
-#[ignore = "slow: waits for 30 s"]
-fn a_worker_that_waits_to_log_does_not_restart() {
-    assert!(!fail_over_to_a_worker_that_cannot_log().1, "it has restarted");
-}
-
-/// A known issue: see `journal/bugs/H86.md`.
-#[test]
-#[ignore = "slow: waits for 30 s"]
-#[should_panic(expected = "commits wait for the reader")]
 fn a_worker_that_cannot_log_goes_on_committing() {
-    assert!(fail_over_to_a_worker_that_cannot_log().0, "commits wait for the reader");
+    let (has_committed, has_restarted) = fail_over_to_a_worker_that_cannot_log();
+    assert!(has_committed, "commits wait for the reader");
+    assert!(!has_restarted, "it has restarted");
 }

@@ -3,13 +3,17 @@
 //! A function may run many times for one call. The engine keeps the lines of the run that counted, and
 //! the worker writes them under [`FUNCTION_TARGET`] once their epoch has committed.
 
+mod output;
+
 use std::fmt::{self, Write};
 use std::io::IsTerminal;
 use std::sync::Arc;
 
 use epochwright_engine::{Application, Level};
+pub(crate) use output::flush;
 use tracing::field::{Field, Visit};
 use tracing::{Event, Subscriber};
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer};
@@ -18,11 +22,13 @@ pub(crate) const FUNCTION_TARGET: &str = "function";
 /// The runtime's own reports, such as that of a panic, are written at once.
 const OWN_TARGETS: [&str; 2] = ["epochwright_node", "epochwright_python"];
 
-pub(crate) fn start(application: Arc<dyn Application>, as_json: bool) {
+pub(crate) fn start(application: Arc<dyn Application>, as_json: bool) -> std::io::Result<()> {
+    // Functions' lines have their own thread and limit, so they cannot crowd out the runtime's.
+    let of_functions = std::io::stderr.with_filter(|line| line.target() == FUNCTION_TARGET);
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter())
         .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
+        .with_writer(of_functions.or_else(output::Output::start()?))
         // Reporting a failed write, for example on a full disk, would panic.
         .log_internal_errors(false);
     let diversion = FunctionLines(application);
@@ -31,6 +37,7 @@ pub(crate) fn start(application: Arc<dyn Application>, as_json: bool) {
     } else {
         logger.finish().with(diversion).init();
     }
+    Ok(())
 }
 
 /// A function's line has passed the filter under its own target, so by default it passes again.
