@@ -44,6 +44,15 @@ A review found that this passed a store whose slow names take 20 kB a second, an
 If all are prompt, a lone late worker goes after 14 s, as it used to. A minority on several machines goes after 20 s, plus 3 s for each 10 MiB of a part, provided that no member has failed a large test.
 We first left that proviso out, and three tests of a busy store failed: small objects are prompt there too.
 
+## Very few slow names
+
+The survey assumed that a slow name is never alone. It misses a slow part with 0.3% of the names about half of the time, which is one disk in a store of a thousand, with three replicas. A larger survey only moves that limit.
+
+So the late worker now makes the comparison itself. Once a request of its save has been open for 4 s, it writes and reads up to 256 KiB through the same client, under a name that looks like a part's.
+If that works while the request stays open, it has found a slow name, and reports that as a failed survey. A worker whose saver is stuck, or for which all parts hang, reports nothing and goes after 14 s. So does one that fails the large test.
+
+The report ends as soon as input has stopped. We rejected that rule above, for a store in which the next view would be slow too. Here the peer's survey has passed, so new names end the pause.
+
 ## Measured
 
 Each row is one run on a shared machine with that S3 and the embedded log. The builds with the fix were debug builds.
@@ -60,7 +69,7 @@ At the end of the last run we killed all workers. Commits resumed 5.6 s after th
 ## What it costs, and what is left
 
 - A longer outage of the store puts more into the log and into the next recovery, and makes the next checkpoint larger. A part is still bounded only by its worker's limit on unsaved writes ([K43](bugs/K43.md)).
-- A survey misses a slow part that has 2% of the names once in 180 times, and one that has 0.3% about half of the time. That costs one eviction.
+- A survey misses a slow part that has 2% of the names once in 180 times, and one that has 0.3% about half of the time. That costs one eviction, but only once input has stopped.
 - A survey writes up to 64 MiB. For a part of tens of megabytes each write gets under 100 ms, so a sound store with much latency can fail it.
 - While surveys fail, a worker whose uploads hang in a way that no test shows goes after 150 s. Backups and drains wait meanwhile, and so do calls if memory fills.
 - A recovery that needs a slow object waits for it, and may cost one eviction.

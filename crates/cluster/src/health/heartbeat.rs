@@ -75,6 +75,9 @@ pub struct Condition {
     /// The offset of the next record that it needs from the control log, once it has caught up.
     pub read: Option<u64>,
     pub checkpoint: Option<CheckpointPart>,
+    /// Its last epoch could take no new calls. Only its own tests of the store depend on that.
+    #[serde(skip)]
+    pub is_input_stopped: bool,
 }
 
 impl Condition {
@@ -110,7 +113,7 @@ pub struct SelfCheck {
     pub store_test: StoreTest,
     /// The test that a coordinator has asked for during the checkpoint in flight, or the recovery.
     pub large_test: StoreTest,
-    /// The test of many names that goes with it, unless this worker itself waits for the store.
+    /// It fails if this worker has found a slow name, among many that it has tried or as that of its own part.
     pub survey: StoreTest,
     /// No gateway is connected to it.
     pub lacks_gateway: bool,

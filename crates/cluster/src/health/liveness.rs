@@ -328,6 +328,11 @@ impl Liveness {
         self.store_tests.finish_survey(has_passed);
     }
 
+    /// A save still waits for a request, although the same has just succeeded under another name.
+    pub fn slow_name_found(&mut self, now: Duration) {
+        self.store_tests.slow_name_found = Some(now);
+    }
+
     /// Records a sign of life from the engine's thread. After the first, a thread that gives none
     /// counts as blocked.
     pub fn engine_seen(&mut self, now: Duration, state: EngineState) {
@@ -383,7 +388,7 @@ impl Liveness {
             lost_time: self.lost_time(),
             store_test: self.store_tests.result(now),
             large_test: self.store_tests.large_result(condition),
-            survey: self.store_tests.survey_result(condition),
+            survey: self.store_tests.survey_result(now, condition),
             lacks_gateway: self.lacks_gateway,
             engine: self.engine_state(now),
             progress: self.progress.read(),

@@ -7,6 +7,10 @@
 //! A coordinator may also ask for a test that is as large as a late part, and writes the same object on every
 //! worker. A member runs one of those for each checkpoint or recovery. After a pass, only a larger one can follow.
 //! A member that is not late itself then also *surveys* many names, to see whether a part of the store is slow.
+//!
+//! A survey misses a store with very few slow names. So a late member also reports a slow name if its request
+//! stays open while others for such names succeed. It does so only while calls go on: a new view gives the
+//! parts new names, so in such a store an eviction is the quickest end of a pause.
 
 use std::time::Duration;
 
@@ -17,6 +21,8 @@ use crate::{Activity, Condition, StoreTest, ViewNumber, Wait};
 
 /// The time until a failed test with a large object may be repeated. Such tests make a slow store slower.
 const LARGE_TEST_PAUSE: Duration = Duration::from_secs(100);
+/// For how long a member's own slow name counts. The next request of the same save may be slow too.
+const SLOW_NAME_MEMORY: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
 pub(super) struct StoreTests {
@@ -34,7 +40,9 @@ pub(super) struct StoreTests {
     large_bytes: u64,
     /// The survey that began with that test.
     survey: StoreTest,
-    /// When a failure of that test is forgotten, so that a coordinator can ask for another.
+    /// When a request of this member was last seen to be late only for its name.
+    pub(super) slow_name_found: Option<Duration>,
+    /// When a failure of the large test is forgotten, so that a coordinator can ask for another.
     large_failure_expires: Option<Duration>,
     /// The size of the large test that a coordinator has asked for since the last tick.
     pub(super) wanted_bytes: Option<u64>,
@@ -103,8 +111,11 @@ impl StoreTests {
         self.survey = if has_passed { StoreTest::Passed } else { StoreTest::Failed };
     }
 
-    pub(super) fn survey_result(&self, condition: Condition) -> StoreTest {
+    pub(super) fn survey_result(&self, now: Duration, condition: Condition) -> StoreTest {
+        let has_slow_name = self.slow_name_found.is_some_and(|at| now < at + SLOW_NAME_MEMORY)
+            && condition.checkpoint.is_some_and(|it| !it.is_saved);
         match self.large_result(condition) {
+            _ if has_slow_name && !condition.is_input_stopped => StoreTest::Failed,
             StoreTest::NotNeeded => StoreTest::NotNeeded,
             _ => self.survey,
         }

@@ -234,6 +234,7 @@ impl Worker {
             sent: membership.and_then(Membership::sent),
             read: caught_up.then(|| self.context.history.next_offset()),
             checkpoint,
+            is_input_stopped: !matches!(&self.phase, Phase::Running(it) if !it.admission.is_stopped),
         }
     }
 

@@ -60,11 +60,29 @@ fn objects_that_hang_in_a_checkpoint_evict_nobody() {
 fn a_single_slow_part_evicts_nobody() {
     for small_tests_hang in [false, true] {
         let mut rig = Rig::running(6);
-        rig.has_slow_names = true;
         hold_up_checkpoint(&mut rig, 5);
+        rig.workers[5].has_slow_part = true;
         rig.workers[5].small_tests_hang = small_tests_hang;
         assert_eq!(rig.run(120_000), 0);
     }
+}
+
+#[test]
+fn a_slow_name_does_not_excuse_a_worker_whose_large_writes_hang() {
+    let mut rig = Rig::running(6);
+    hold_up_checkpoint(&mut rig, 5);
+    (rig.workers[5].has_slow_part, rig.workers[5].fails_large_tests) = (true, true);
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
+}
+
+#[test]
+fn a_single_slow_part_gets_a_new_name_once_calls_wait_for_it() {
+    let mut rig = Rig::running(6);
+    hold_up_checkpoint(&mut rig, 5);
+    rig.workers[5].has_slow_part = true;
+    assert_eq!(rig.run(60_000), 0);
+    rig.workers.iter_mut().for_each(|worker| worker.is_input_stopped = true);
+    assert_eq!(rig.run(500), 1);
 }
 
 #[test]
@@ -115,7 +133,7 @@ fn an_eviction_that_did_not_help_is_not_repeated_before_a_checkpoint() {
     hold_up_checkpoint(&mut rig, 5);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
     hold_up_checkpoint(&mut rig, 4);
-    for _ in 0..120 {
+    for _ in 0..260 {
         rig.run(1000);
         assert!(rig.members().contains(&4));
     }

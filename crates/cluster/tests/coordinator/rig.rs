@@ -58,6 +58,9 @@ pub(crate) struct Worker {
     /// Whether it has saved its part of a checkpoint that is in flight.
     pub(crate) has_saved: Option<bool>,
     pub(crate) part_bytes: u64,
+    /// Its part is late because the store is slow for that one name. Otherwise the fault is the worker's.
+    pub(crate) has_slow_part: bool,
+    pub(crate) is_input_stopped: bool,
     /// Its small tests of the store, which write an object of its own, get no answer.
     pub(crate) small_tests_hang: bool,
     /// Its large tests of the store run out of time.
@@ -211,6 +214,8 @@ impl Rig {
             misses_checkpoint: false,
             has_saved: None,
             part_bytes: 0,
+            has_slow_part: false,
+            is_input_stopped: false,
             small_tests_hang: false,
             fails_large_tests: false,
             max_upload: u64::MAX,
@@ -337,6 +342,7 @@ impl Rig {
         let part = |is_saved| CheckpointPart { epoch, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
         let condition = Condition { wait: worker.wait, memory_bytes: 2 * state_bytes, ..condition };
+        let condition = Condition { is_input_stopped: worker.is_input_stopped, ..condition };
         // A spare keeps what it had.
         if let Some(view) =
             self.log.view().filter(|_| worker.keeps_standbys && activity != Activity::Spare)
@@ -366,6 +372,9 @@ impl Rig {
         let hangs = |bytes| worker.fails_large_tests || bytes > worker.max_upload;
         if worker.large_test_ends.take_if(|end| *end <= now).is_some() {
             worker.liveness.large_test_finished(!hangs(*worker.large_tests.last().unwrap()));
+        }
+        if worker.has_slow_part {
+            worker.liveness.slow_name_found(now);
         }
         if tick.survey {
             worker.liveness.survey_finished(!self.has_slow_names);

@@ -246,6 +246,11 @@ impl HealthReporter {
         });
     }
 
+    /// See [`Liveness::slow_name_found`].
+    pub(crate) fn slow_name_found(&self) {
+        self.shared.liveness.lock().slow_name_found(self.shared.started.elapsed());
+    }
+
     /// Runs `test` whenever the store must be tested with a write of some size. It returns whether that worked.
     pub(crate) fn test_store_with<F>(&self, test: impl Fn(u64) -> F + Clone + Send + 'static)
     where

@@ -2,6 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::process::{Child, Command};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use epochwright_infra::Cluster;
@@ -132,6 +133,22 @@ fn a_partly_slow_store_stops_no_commit_and_evicts_nobody() {
     site.start_workers();
     site.deposit();
     assert_eq!(site.client.commit("sum", "wallet/ada/get", "")["balance"], site.deposits);
+}
+
+#[test]
+#[ignore = "slow: the object takes 25 s"]
+fn a_store_with_one_slow_name_evicts_nobody() {
+    static SLOW: OnceLock<String> = OnceLock::new();
+    let mut site = Site::start();
+    site.s3.delay(Some(|endpoint, name| {
+        if endpoint == 1 && name.ends_with(".checkpoint") {
+            SLOW.get_or_init(|| name.into());
+        }
+        Duration::from_secs(if SLOW.get().is_some_and(|slow| slow == name) { 25 } else { 0 })
+    }));
+    site.deposit_until_saved();
+    assert!(SLOW.get().is_some());
+    assert_eq!(site.evictions_for_the_store(), 0);
 }
 
 #[test]

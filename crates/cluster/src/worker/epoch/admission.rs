@@ -38,6 +38,8 @@ pub(crate) struct Admission {
     said_behind: bool,
     /// While input waits for any worker's compaction, when it stops waiting.
     compaction_deadline: Option<Duration>,
+    /// The last epoch could take no input.
+    pub(crate) is_stopped: bool,
 }
 
 impl Admission {

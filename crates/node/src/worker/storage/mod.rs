@@ -7,6 +7,7 @@ mod probes;
 mod retry;
 mod saver;
 mod slow_check;
+mod slow_name;
 
 use std::sync::Arc;
 
@@ -25,8 +26,10 @@ use self::pacer::Pacer;
 use self::retry::Retry;
 use self::saver::{Save, Saver};
 use self::slow_check::with_progress;
+use self::slow_name::SlowNames;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
+use crate::health::HealthReporter;
 use crate::paced_store::PacedStore;
 use crate::tuning::TUNING;
 use crate::upgrade::check_of;
@@ -38,6 +41,8 @@ pub(super) struct Storage {
     retry: Retry,
     compaction_rate: f64,
     metrics: Metrics,
+    store: Arc<dyn ObjectStore>,
+    health: HealthReporter,
     /// The saver of the current view, and its queue.
     saver: Option<(Task, mpsc::Sender<Save>)>,
     /// Tells the saver that it has work.
@@ -59,11 +64,12 @@ impl Storage {
         inbox: Inbox,
         settings: &Settings,
         metrics: Metrics,
+        health: HealthReporter,
     ) -> Self {
         let mut sizes = epochwright_snapshot::Tuning::default();
         let slices = settings.load_bytes / sizes.slice_bytes as usize;
         sizes.parallel_groups = (slices / TUNING.store.parallel_load_parts).max(1);
-        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), sizes);
+        let snapshots = Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes);
         let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
         let retry = Retry(settings.retry_pause);
         let (saver, lookups, fetches, loads, clean) = Default::default();
@@ -74,6 +80,8 @@ impl Storage {
             retry,
             compaction_rate: settings.compaction_rate,
             metrics,
+            store,
+            health,
             saver,
             needed: Arc::default(),
             lookups,
@@ -124,16 +132,18 @@ impl Storage {
         let needed = Arc::clone(&self.needed);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let (retry, compaction_rate) = (self.retry, self.compaction_rate);
+        let slow_names =
+            SlowNames { store: Arc::clone(&self.store), me, health: self.health.clone() };
         let saver = self.inbox.spawn(|inbox| async move {
             let pacer = Pacer::new(me, view.placement.workers, compaction_rate);
-            let saver = Saver { view, pacer, retry, metrics, inbox };
+            let saver = Saver { view, pacer, retry, metrics, inbox, slow_names };
             let serving = async {
                 let snapshots = retry.until_available(|| snapshots.get(&saver.view)).await?;
                 // Resume only when needed. Resuming reads manifests, which would delay the loads
                 // that all workers wait for.
                 needed.notified().await;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
-                let writer = retry.until_available(resume).await?;
+                let writer = saver.slow_names.watch(0, retry.until_available(resume)).await?;
                 let fetching = saver.fetch(&writer, wanted).map(Ok);
                 tokio::try_join!(
                     saver.run(&writer, queued),

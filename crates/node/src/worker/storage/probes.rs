@@ -94,7 +94,7 @@ fn small_name(number: u8) -> String {
     format!("{TEST_OBJECT}-{number:02x}")
 }
 
-async fn write_and_read(
+pub(super) async fn write_and_read(
     writer: &dyn ObjectStore,
     reader: &dyn ObjectStore,
     name: &str,

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout_at};
 use super::backlog::{Backlog, watch_step};
 use super::pacer::Pacer;
 use super::retry::Retry;
+use super::slow_name::SlowNames;
 use crate::tuning::TUNING;
 use crate::worker::inbox::Inbox;
 use crate::worker::metrics::Metrics;
@@ -32,6 +33,7 @@ pub(super) struct Saver {
     pub(super) retry: Retry,
     pub(super) metrics: Metrics,
     pub(super) inbox: Inbox,
+    pub(super) slow_names: SlowNames,
 }
 
 impl Saver {
@@ -160,7 +162,8 @@ impl Saver {
                     let staged = writer.stage(epoch, changes).await;
                     sleep(self.pacer.before_checkpoint(staged.bytes())).await;
                     let sent = Instant::now();
-                    self.retry.until_available(|| staged.store()).await?;
+                    let storing = self.retry.until_available(|| staged.store());
+                    self.slow_names.watch(staged.bytes(), storing).await?;
                     self.pacer.after_checkpoint(sent.elapsed());
                     if !self.pacer.is_limited() {
                         let (bytes, stored) = (staged.bytes() as u64, writer.state_bytes());
@@ -216,7 +219,8 @@ impl Saver {
     /// Keeps a checkpoint from being announced if its parts are in different stores.
     async fn await_first_worker(&self, writer: &Writer, epoch: Epoch) -> Result<(), Error> {
         let began = Instant::now();
-        while !self.retry.until_available(|| writer.sees_first_worker(epoch)).await? {
+        let look = || self.retry.until_available(|| writer.sees_first_worker(epoch));
+        while !self.slow_names.watch(0, look()).await? {
             let (waited, limit) = (began.elapsed(), TUNING.store.first_worker_wait);
             if waited > limit {
                 self.inbox.tell(Event::FirstSnapshotUnseen { view: self.view.number }).await;
