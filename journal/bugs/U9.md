@@ -18,7 +18,8 @@ The test of log lines once waited in vain for exactly three lines that name a ca
 
 `a_read_that_spins` and `other_calls_commit_while_hundreds_hang` missed their 30 s at a load average of 196 and the lowest priority. A call counts as hung after 2 s of CPU time, and the workers needed 16 to 25 s to get that much. Both tests are unchanged.
 
-`reads_pass_on_an_honest_cluster_and_a_stale_one_is_caught` failed once at a load average of 95. Its process stood still for most of its one second of load, so no call was answered before the reads were sent, and the planted stale read broke no order. The checker was right, and the test is unchanged. It failed in the same way at a load average of about 150, when its calls took 2.9 s.
+`reads_pass_on_an_honest_cluster_and_a_stale_one_is_caught` failed once at a load average of 95. Its process stood still for most of its one second of load, so no call was answered before the reads were sent, and the planted stale read broke no order. The checker was right. It failed in the same way at a load average of about 150, when its calls took 2.9 s.
+The planted read now misses the last call of the set-up, which is answered before any read is sent, and the assertions are unchanged. `a_read_is_stale_as_soon_as_a_later_call_has_been_answered` holds the checker to one microsecond.
 
 `workers_that_cannot_read_the_state_write_nothing` once waited in vain for the second of two flawed workers to stop. That one had started 80 ms after the first, and the upgrade had begun and failed without it, so it rightly stayed a spare. The test now starts the upgrade once both wait for it, and asserts the same. An independent check read the logs and the change, and found it as strict as before.
 

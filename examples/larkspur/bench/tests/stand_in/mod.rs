@@ -35,7 +35,8 @@ pub(crate) enum Bug {
     ForgetsOldRequest,
     RejectsValidCall,
     DropsLine,
-    /// Repeats an earlier read's reply, whose result has changed since, as an evicted worker would.
+    /// Answers a read of a sold seat as a worker would that was evicted just before the set-up's last call.
+    /// However the load's threads are scheduled, that call was answered before the read was sent.
     StaleRead,
     /// The same, with a fresh position.
     MisplacedRead,
@@ -46,8 +47,6 @@ pub(crate) struct Cluster {
     larkspur: Larkspur,
     /// By ID, the call and its reply.
     replies: HashMap<String, (Value, Value)>,
-    /// By entity, key and function, the last reply to a read.
-    reads: HashMap<String, Value>,
     position: i64,
     /// Answer `retry` to every nth call, half of the time after running it.
     pub refuse_every: Option<u64>,
@@ -169,17 +168,25 @@ impl Cluster {
         let result = self.larkspur.transact(entity, key, function, &call["args"]).unwrap();
         let mut reply =
             json!({"outcome": "committed", "result": result, "position": [self.position, -7]});
-        let last = self.reads.insert(format!("{entity}/{key}/{function}"), reply.clone());
-        let is_old = |last: &Value| last["position"][0].as_i64().unwrap() < self.position - 200;
-        if let Some(last) = last.filter(|last| last["result"] != reply["result"] && is_old(last)) {
+        if entity == "seat" && !reply["result"]["owner"].is_null() {
             if self.larkspur.strikes(Bug::StaleRead) {
-                reply = last;
+                reply = self.evicted().read(call);
             } else if self.larkspur.strikes(Bug::MisplacedRead) {
-                reply["result"] = last["result"].clone();
+                reply["result"] = self.evicted().read(call)["result"].take();
             }
         }
         reply["id"] = call["id"].clone();
         reply
+    }
+
+    /// The cluster as it was just before the last call that precedes all purchases.
+    fn evicted(&self) -> Self {
+        let mut history = Vec::from_iter(self.replies.values());
+        history.sort_by_key(|(_, reply)| reply["position"][0].as_i64());
+        let set_up = history.iter().position(|(call, _)| call["function"] == "purchase").unwrap();
+        let mut evicted = Self::default();
+        history[..set_up - 1].iter().for_each(|(call, _)| _ = evicted.run(call.clone()));
+        evicted
     }
 
     fn answer(&mut self, call: Value) -> Value {
