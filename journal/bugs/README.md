@@ -248,6 +248,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H86](H86.md) | A stalled reader of standard error stops commits | fixed |
 | [H87](H87.md) | A loop that makes a call in each turn was never interrupted | fixed |
 | [H89](H89.md) | A call that screening had held could kill workers for ever | fixed |
+| [H88](H88.md) | Frequent views kept a worker that could not save | fixed |
 
 ## Other broken promises
 

@@ -198,6 +198,11 @@ fn a_reader_that_cannot_append_its_screened_batch_is_evicted() {
 }
 
 #[test]
+fn moves_by_load_do_not_keep_a_worker_that_cannot_save() {
+    assert_eq!(stalls(9_101_295, false).failure, None);
+}
+
+#[test]
 fn calls_commit_through_minutes_without_a_checkpoint_and_a_crash_at_their_end() {
     let configure = |world: &mut World| {
         (world.config.workers, world.config.latency) = (3, Duration::from_millis(5));

@@ -327,7 +327,12 @@ impl Coordinator {
     }
 
     fn rebalance(&self, health: &ClusterHealth<'_>) -> Option<Change> {
-        let imbalance = self.balance.imbalance.filter(|_| self.is_settled())?;
+        // A move discards the checkpoint in flight, and load may be uneven again before the next is stored.
+        let awaits_first_checkpoint =
+            self.log.checkpoint().is_none_or(|it| it.view.number < health.number)
+                && health.heard.iter().any(|it| it.condition.checkpoint.is_some());
+        let imbalance =
+            self.balance.imbalance.filter(|_| self.is_settled() && !awaits_first_checkpoint)?;
         // A return to equal counts gains less.
         let delay =
             if imbalance == Imbalance::Load { REBALANCE_DELAY } else { 2 * REBALANCE_DELAY };

@@ -89,3 +89,13 @@ fn under_an_uneven_load_only_what_must_move_does() {
         assert!(heaviest(&rig) < 1.2, "{}", heaviest(&rig));
     }
 }
+
+#[test]
+fn no_move_discards_the_first_checkpoint_of_a_view() {
+    let mut rig = Rig::running(8);
+    rig.work = Some(three_hot());
+    rig.workers.iter_mut().for_each(|worker| worker.has_saved = Some(false));
+    assert_eq!(rig.run(60_000), 0);
+    rig.announce_checkpoint();
+    assert_eq!(rig.run(15_000), 1);
+}

@@ -340,3 +340,18 @@ fn a_worker_whose_load_hangs_goes_although_another_loses_the_store_now_and_then(
         assert_eq!(rig.members(), Vec::from_iter(1..workers));
     }
 }
+
+#[test]
+fn a_worker_that_cannot_write_goes_although_new_views_keep_coming() {
+    let mut rig = Rig::running(4);
+    (rig.workers[3].small_tests_hang, rig.workers[3].fails_large_tests) = (true, true);
+    for newcomer in 4..7 {
+        hold_up_checkpoint(&mut rig, 3);
+        rig.run(7000);
+        rig.start(newcomer);
+        assert!((0..50).any(|_| rig.run(100) > 0));
+        rig.workers.iter_mut().for_each(|worker| worker.has_saved = None);
+        rig.run(500);
+    }
+    assert!(!rig.members().contains(&3));
+}

@@ -142,12 +142,14 @@ impl Detector {
         self.stalled_for += longest;
         self.view_began = now;
         self.witnesses.view_changed(now);
+        self.saves.view_changed(now, &self.since);
         self.same_object.view_changed(view);
     }
 
     pub(super) fn cut(&mut self, now: Duration, cut: &Cut) {
         (self.waits.last_cut, self.stalled_for) = (now, Duration::ZERO);
         if cut.checkpoint.is_some() {
+            self.saves.checkpoint_announced();
             self.same_object.checkpoint_announced();
         }
     }

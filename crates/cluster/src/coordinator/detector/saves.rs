@@ -4,6 +4,9 @@
 //! largest part of a checkpoint while the store is slow for all, and both pass their small
 //! [`StoreTest`]s. To tell them apart, members that have saved their parts are asked to write an object
 //! of the same size. Until one of them has done so in time, the late worker stays.
+//!
+//! Each new view begins its own checkpoint. A late member that passes no test keeps the time that it has used, or
+//! frequent views would keep it for ever.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,9 +26,24 @@ pub(super) struct Saves {
     late_since: BTreeMap<u64, Duration>,
     /// When each member was last seen to have failed a large test that most testers passed.
     outdone: BTreeMap<u64, Duration>,
+    /// For how long each member has held up the checkpoints of earlier views, since the last that was announced.
+    held_up_for: BTreeMap<u64, Duration>,
 }
 
 impl Saves {
+    pub(super) fn view_changed(&mut self, now: Duration, since: &BTreeMap<Case, Duration>) {
+        for ((worker, symptom), since) in
+            since.iter().filter(|it| it.0.1.evidence == Evidence::Save)
+        {
+            let most = *symptom.timeouts().start() - TUNING.detection.overdue;
+            self.held_up_for.insert(*worker, now.saturating_sub(*since).min(most));
+        }
+    }
+
+    pub(super) fn checkpoint_announced(&mut self) {
+        self.held_up_for.clear();
+    }
+
     pub(super) fn examine<'a>(
         &mut self,
         now: Duration,
@@ -69,7 +87,13 @@ impl Saves {
             }
             let finding = |evidence| Finding::new(member, Fault::STORE_WRITES, evidence);
             if test != Some(StoreTest::Passed) {
-                found.push(finding(Evidence::Save));
+                let mut save = finding(Evidence::Save);
+                if matches!(test, Some(StoreTest::Open | StoreTest::Failed))
+                    && !before.contains_key(&(worker, save.symptom))
+                {
+                    save.began = self.held_up_for.get(&worker).map(|it| now.saturating_sub(*it));
+                }
+                found.push(save);
             }
             if !best.is_saved || entry.is_none() {
                 continue;
