@@ -106,7 +106,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W52](W52.md) | A model in a union arrived as another class | fixed |
 | [W53](W53.md) | A model's defaults were replaced by the receiver's | fixed |
 | [W54](W54.md) | Infinities, secrets and sets inside a model | fixed |
-| [W55](W55.md) | `import` ran committed rows twice | partly fixed |
+| [W55](W55.md) | `import` ran committed rows twice | fixed |
 | [W56](W56.md) | Malformed CSV rows were misread | fixed |
 | [W57](W57.md) | A query missed the entity that its own function had just made | fixed |
 | [W58](W58.md) | An index misses entities that have only dropped fields | fixed |
@@ -305,7 +305,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K6](K6.md) | Nothing read a follower's older files | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
-| [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | partly fixed |
+| [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | fixed |
 | [K10](K10.md) | `import` left out rows and succeeded | fixed |
 | [K11](K11.md) | An aborted call's change to a global stayed | partly fixed |
 | [K11 in Rust](K11-rust.md) | An aborted call's change to a static stays | open |

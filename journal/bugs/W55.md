@@ -16,16 +16,20 @@
 
 **Fix.** The notes say which exact call has each ID. They are pages that are written once, in the built-in type `$imports`. Of two runs that write the same page, one plans again. A run starts no row if a noted row that is absent from its file has committed. If that row has not run, its ID is first used up by a call that does nothing, so that another run cannot commit it later.
 
-An import of fb3f8a36 has no notes. For rows that are not noted, the run asks which IDs are used. It sends the row's call under such an ID, which cannot take effect, and the reply says whether it is the same call. A used ID that no row matches counts as a missing row.
+An import of fb3f8a36 has no notes. So each run has the used IDs listed, as described below. It sends the row's call under such an ID, which cannot take effect, and the reply says whether it is the same call. A used ID that no row matches counts as a missing row.
 
 **A first fix failed its review.** It gave new rows IDs with an exact hash. An `import` of fb3f8a36 that ran beside it then ran every row again. A row that was edited while another run was sending committed in both forms. And a token that may not look up requests could not fix an aborted row. So the IDs keep their form, absent rows' IDs are used up, and aborts are noted. A second review found committed rows among the refused: the twin of a fixed row, and in a halt those with IDs of their own. `a_committed_row_is_never_listed_as_refused` shows both.
 
 **Test.** `no_row_starts_while_a_committed_one_is_missing`, `an_import_that_an_earlier_release_began_goes_on`, `another_run_cannot_commit_a_row_a_second_time` and `test_a_row_runs_once_however_it_is_spelled_or_typed`. The last now gives each of its files a name of its own.
 
-**Cost.** A new row takes two requests instead of one, or 18 in a file of up to 1,000 rows, and 52 stored bytes. The file is copied and read twice. Several files can no longer share a name without `--id`.
+**Cost.** A new row takes 52 stored bytes. The file is copied and read twice. Several files can no longer share a name without `--id` and `--partial`.
 
-**Rows of fb3f8a36.** A row that it ran, and that was edited before this release first read the file, still ran again. No gateway can list IDs, but the store keeps replies sorted by them. So with `--dir`, a run that finds no notes lists its name's IDs in a fresh checkpoint.
-`a_row_that_an_earlier_release_ran_is_neither_run_again_nor_called_malformed` fails without that. It costs each new name a checkpoint, and a read of the indexes of all replies.
-A review found that this listing failed after any loss of replies, and waited for ever for a user who may not read the store. It now passes over lost replies, and only the folder's owner makes it.
+**Rows of fb3f8a36.** A row that it ran, and that was edited before this release first read the file, still ran again. No gateway can list IDs, but the store keeps replies sorted by them. So at first, a run with `--dir` that found no notes listed its name's IDs in a fresh checkpoint.
+`a_row_that_an_earlier_release_ran_is_neither_run_again_nor_called_malformed` fails without that.
+A review found that this listing failed after any loss of replies, and waited for ever for a user who may not read the store. It was made to pass over lost replies, and left to the folder's owner. Through `--gateways`, the edited row still ran again.
 
-**Still open.** Through `--gateways`, or as another user, such an edited row still runs again. For a changed `--id`, see [K9](K9.md).
+Now a worker makes the listing, for every run, and a gateway passes it on (`GET /v1/imports/…`). The gateway could not do it alone, since its `--store` is optional. The checkpoint is pinned, or else an object that was just cleaned away would pass for a lost one.
+That replaced the probing of up to 17 likely IDs for each new row. The end of `no_row_starts_while_a_committed_id_is_missing` fails without it.
+Each run costs a checkpoint and a read of the indexes of all lasting replies, and waits while the store is down. A worker makes one listing at a time, in about 32 MB. Workers take one more kind of connection.
+
+**Limits.** A row of fb3f8a36 whose reply the store [has lost](L33.md) is not listed. For a changed `--id`, see [K9](K9.md).

@@ -230,6 +230,34 @@ impl Client {
         self.ask::<Value>(reqwest::Method::POST, &path, &[StatusCode::OK]).await.map(drop)
     }
 
+    /// For `import`: the rest of each request ID that begins with `job` and a colon, and has a final reply.
+    /// It makes one attempt, which lasts for as long as the gateway keeps sending.
+    #[doc(hidden)]
+    pub async fn imported_ids(&self, job: &str) -> Result<Vec<String>, Error> {
+        let path = format!("/v1/imports/{}", utf8_percent_encode(job, NON_ALPHANUMERIC));
+        let mut attempts = Attempts::new(&self.gateways);
+        let attempt = attempts.next().await;
+        let failed = |cause: &str| {
+            attempt.failed(cause);
+            Error::Unreachable(self.gateways.last_error())
+        };
+        let sent = attempt.send(reqwest::Method::GET, &path, Vec::new()).await;
+        let (mut response, mut body) = (sent.map_err(|it| failed(&it.cause))?, Vec::new());
+        while let Some(part) =
+            attempt.await_part(response.chunk()).await.map_err(|it| failed(&it.cause))?
+        {
+            body.extend_from_slice(&part);
+        }
+        let ids = serde_json::from_slice::<Vec<Vec<String>>>(&body);
+        match (ids, serde_json::from_slice::<Reply>(&body)) {
+            (Ok(ids), _) if response.status() == StatusCode::OK => {
+                Ok(ids.into_iter().flatten().collect())
+            }
+            (_, Ok(reply)) if reply.outcome == Outcome::Rejected => Err(reply.rejection()),
+            _ => Err(failed(&format!("no list of IDs, and the status {}", response.status()))),
+        }
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.ask(reqwest::Method::GET, path, &[StatusCode::OK]).await
     }

@@ -29,6 +29,11 @@ impl Caller {
     }
 
     /// A token that may call anything may import. The notes are about request IDs, and are confined as those are.
+    pub(crate) fn check_import(&self, job: &str) -> Result<(), Refusal> {
+        self.require(|grant| !grant.functions.is_empty(), || "import".into())?;
+        self.check_id(job)
+    }
+
     pub(crate) fn check_call(
         &self,
         entity: &str,
@@ -36,8 +41,7 @@ impl Caller {
         function: &str,
     ) -> Result<(), Refusal> {
         if entity == imports::TYPE {
-            self.require(|grant| !grant.functions.is_empty(), || "import".into())?;
-            self.check_id(key)
+            self.check_import(key)
         } else {
             self.check_function(entity, function)
         }

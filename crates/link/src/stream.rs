@@ -37,6 +37,14 @@ impl Link {
         stream.get_ref().1.peer_certificates()?.first()
     }
 
+    /// For setting its options.
+    pub fn socket(&self) -> &TcpStream {
+        match &self.0 {
+            Stream::Plain(socket) => socket,
+            Stream::Tls(stream) => stream.get_ref().0,
+        }
+    }
+
     /// Moves the link to `runtime`, so that it no longer depends on its previous runtime.
     pub fn move_to(&mut self, runtime: &Handle) -> io::Result<()> {
         let socket = match &mut self.0 {

@@ -34,8 +34,8 @@ pub(crate) struct IntakeTuning {
     pub(crate) chunk_records: usize,
     /// The same for their size.
     pub(crate) chunk_bytes: usize,
-    /// The IDs on one page of an import's notes. At up to 61 bytes each, they fit in a call.
-    pub(crate) page_ids: usize,
+    /// A page of an import's notes ends once it is this long, so that it fits in a call.
+    pub(crate) page_bytes: usize,
     /// The most lookups at once. Each needs a connection.
     pub(crate) lookups: usize,
     /// How often a feed saves its cursor. After a crash it sends this much again.
@@ -507,7 +507,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         window_bytes: 32 << 20,
         chunk_records: 2_000,
         chunk_bytes: 1 << 20,
-        page_ids: 16_000,
+        page_bytes: 900_000,
         lookups: 64,
         save_interval: Duration::from_secs(1),
     },

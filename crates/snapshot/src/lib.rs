@@ -92,6 +92,7 @@ pub use load::Sink;
 pub use memory::MemoryStore;
 pub use progress::LoadProgress;
 pub use purge::ReplacedObjects;
+pub use request_ids::RequestIds;
 pub use scrub::{Scrub, Scrubbed};
 pub use select::CheckpointReader;
 pub use spawner::{InlineSpawner, Spawner};

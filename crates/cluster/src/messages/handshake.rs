@@ -34,6 +34,10 @@ pub enum Handshake {
     /// From a standby to the owner with this incarnation. Later frames have a length of eight bytes. The next
     /// is a [`Subscription`](crate::Subscription), and the owner answers with a frame for each output.
     Feed(u64),
+    /// From a gateway to the member with this incarnation, for the request IDs that have this prefix and a
+    /// final reply. The worker's frames add up to a JSON array of arrays, which hold the rest of each ID.
+    /// An empty frame ends them.
+    RequestIds(String, u64),
 }
 
 impl Handshake {
@@ -46,6 +50,7 @@ impl Handshake {
             Self::Peer(_, wanted)
             | Self::Previews(wanted)
             | Self::Reads(_, wanted)
+            | Self::RequestIds(_, wanted)
             | Self::Feed(wanted) => *wanted == incarnation,
             Self::Gateway(_) | Self::ReplyRelay(..) | Self::Probe | Self::WorkerStats => true,
         }

@@ -62,7 +62,7 @@ struct MemberStatus {
 }
 
 pub(crate) struct Console {
-    workers: Links,
+    pub(crate) workers: Links,
     latency: FunctionLatency,
     latest: Mutex<Option<(Instant, Bytes)>>,
 }

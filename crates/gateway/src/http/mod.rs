@@ -8,6 +8,7 @@ mod body;
 pub(crate) mod cors;
 mod cross_site;
 mod delivery;
+mod imports;
 mod metrics_port;
 mod open_requests;
 mod request_id;

@@ -52,6 +52,8 @@ enum Route<'a> {
     Jobs,
     /// With the rest of the path.
     Job(&'a str),
+    /// With the rest of the path.
+    Import(&'a str),
     Suspects,
     /// With the rest of the path.
     Suspect(&'a str),
@@ -92,6 +94,7 @@ impl<'a> Route<'a> {
                 .or_else(|| path.strip_prefix("/v1/entities/").map(Self::Entities))
                 .or_else(|| path.strip_prefix("/v1/actions/").map(Self::Action))
                 .or_else(|| path.strip_prefix("/v1/jobs/").map(Self::Job))
+                .or_else(|| path.strip_prefix("/v1/imports/").map(Self::Import))
                 .or_else(|| path.strip_prefix("/v1/suspects/").map(Self::Suspect))
                 .or_else(|| console::file(path).map(|(kind, text)| Self::File(kind, text))),
         };
@@ -107,7 +110,7 @@ impl<'a> Route<'a> {
         match self {
             Self::Health | Self::Readiness | Self::File(..) => Permission::Anyone,
             Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Permission::Call,
-            Self::Events(_) | Self::Topic(_) | Self::Index(_) => Permission::Call,
+            Self::Events(_) | Self::Topic(_) | Self::Index(_) | Self::Import(_) => Permission::Call,
             Self::Types | Self::Entities(_) | Self::Indexes => Permission::Administer,
             Self::Actions | Self::Action(_) => Permission::Administer,
             Self::Jobs | Self::Job(_) => Permission::Administer,
@@ -263,6 +266,7 @@ impl Frontend {
             Route::Action(path) => reply(Box::pin(self.change_action(caller, head, path)).await?),
             Route::Jobs => reply(Box::pin(self.list_jobs(caller, head)).await?),
             Route::Job(path) => reply(Box::pin(self.change_job(caller, head, path)).await?),
+            Route::Import(job) => Box::pin(self.list_import(caller, job)).await?,
             Route::Suspects => whole(StatusCode::OK, JSON, self.list_suspects(caller)?),
             Route::Suspect(path) => {
                 whole(StatusCode::OK, JSON, Box::pin(self.cancel_suspect(caller, path)).await?)

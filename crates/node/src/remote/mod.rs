@@ -195,7 +195,11 @@ pub(crate) struct Pinned {
 impl Cluster {
     /// Follows the control log. Returns once the log has a checkpoint.
     pub(crate) async fn connect(addresses: &Addresses) -> anyhow::Result<Self> {
-        let log = addresses.connect_log().await?;
+        Self::follow(addresses.connect_log().await?, addresses.store.clone()).await
+    }
+
+    /// The same for a process that is connected to the log already.
+    pub(crate) async fn follow(log: Arc<dyn Log>, store: StoreAddress) -> anyhow::Result<Self> {
         let (follower, mut control) = watch::channel(ControlLog::default());
         let following = epochwright_gateway::follow_control(Arc::clone(&log), follower.clone());
         tokio::spawn(async move {
@@ -205,7 +209,7 @@ impl Cluster {
             }
         });
         control.wait_for(|control| control.checkpoint().is_some()).await?;
-        Ok(Self { log, control, store: addresses.store.clone() })
+        Ok(Self { log, control, store })
     }
 
     /// Opens the store, and makes sure that it is this cluster's.

@@ -1,6 +1,7 @@
 //! Accepts connections, and hands each to the part of the worker that its handshake names.
 
 use std::io;
+use std::sync::Arc;
 
 use epochwright_cluster::{Feed, Handshake};
 use epochwright_link::Links;
@@ -13,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::gateways::Gateways;
 use super::inbox::{Inbox, InboxMessage};
 use super::peers::Connector;
+use super::request_ids::IdLister;
 use super::status::StatusRecorder;
 use super::{feeds, frames, previews, reads, reply_relay};
 use crate::health::HealthReporter;
@@ -29,6 +31,7 @@ pub(super) struct Handlers {
     pub(super) health: HealthReporter,
     pub(super) status_recorder: StatusRecorder,
     pub(super) feed: watch::Receiver<Feed>,
+    pub(super) id_lister: Arc<IdLister>,
 }
 
 pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
@@ -56,8 +59,17 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { incarnation, links, connector, inbox, gateways, health, status_recorder, feed } =
-        handlers;
+    let Handlers {
+        incarnation,
+        links,
+        connector,
+        inbox,
+        gateways,
+        health,
+        status_recorder,
+        feed,
+        id_lister,
+    } = handlers;
     // Otherwise a gateway that has been cut off would seem to be connected for minutes.
     SockRef::from(&socket).set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
     let mut socket = links.accept(socket).await?;
@@ -80,6 +92,12 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         Handshake::Feed(_) => drop(tokio::spawn(feeds::serve(socket, feed))),
         Handshake::Reads(gateway, _) => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;
+        }
+        Handshake::RequestIds(prefix, _) => {
+            // The gateway reads only as fast as its client does.
+            let patience = Some(TUNING.remote.outage_timeout);
+            SockRef::from(socket.socket()).set_tcp_user_timeout(patience)?;
+            tokio::spawn(id_lister.serve(socket, prefix));
         }
         Handshake::Probe => health.answer_probes(socket),
         Handshake::WorkerStats => {

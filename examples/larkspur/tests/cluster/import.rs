@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use epochwright_infra::Cluster;
 use serde_json::Value;
 
 use crate::client::{Client, eventually};
@@ -217,16 +218,6 @@ fn a_row_that_could_mean_two_things_is_refused() {
     let load = |name: &str, rows: &str| {
         import(dir.path(), "a.csv", rows.as_bytes(), &format!("{DEPOSITS} {name}")).0
     };
-    let load_ids = |ids: &[&str]| {
-        let rows = String::from_iter(ids.iter().map(|id| format!("{id},bo,5\n")));
-        load("ids --id ref", &format!("ref,key,amount\n{rows}"))
-    };
-    assert!(load_ids(&["007", "9"]) && load_ids(&["007"]) && load_ids(&["008"]));
-    assert!(!load_ids(&["7", "10"]) && !load_ids(&["9.00"]));
-    assert_eq!(balance(&client, "bo"), 20);
-    assert!(load_ids(&["007", "7"]));
-    assert_eq!(balance(&client, "bo"), 25);
-
     assert!(!load(
         "a --ignore note",
         "key,amount,note\ncy,1,\"vinyl\ncy,2,tape\ncy,4,vinyl 12\"\n"
@@ -261,7 +252,7 @@ fn a_row_that_an_earlier_release_ran_is_neither_run_again_nor_called_malformed()
     for _ in 0..2 {
         assert!(load("edited", "key,amount\nada,50\n").1.contains("lacks a row"));
         assert!(load("own --id ref", "ref,key,amount\n7,ada,5\n").1.contains("`007`"));
-        assert!(load("empty --id ref", "ref,key,amount\np1,ada,5\n").1.contains("empty `id`"));
+        assert!(load("empty --id ref", "ref,key,amount\np1,ada,5\n").1.contains("its ID is ``"));
         let (_, said) = load("wide", "key,amount\nada,5,\nada,6,\n");
         assert!(said.contains("1 committed (1 of") && said.contains("line 3"), "{said}");
     }
@@ -298,4 +289,70 @@ fn a_malformed_row_does_not_take_the_id_of_its_twin() {
         assert!(said.contains("1 committed") && said.contains("line 2"), "{said}");
     }
     assert_eq!(balance(&Client::of(&cluster, 0), "ada"), 5);
+}
+
+/// Imports a deposit of 5 for each ID and key, as a client that knows only the gateways.
+fn load_ids(dir: &Path, cluster: &Cluster, rows: &[&str], options: &str) -> (bool, String) {
+    let (file, rows) = (dir.join("ids.csv"), rows.iter().map(|row| format!("{row},5\n")));
+    fs::write(&file, format!("ref,key,amount\n{}", String::from_iter(rows))).unwrap();
+    let mut command = Command::new(*LARKSPUR);
+    command.arg("import").arg(file).arg("--gateways").arg(&cluster.manifest().gateways[0]);
+    let output = command.args(format!("{DEPOSITS} {options}").split(' ')).output().unwrap();
+    (output.status.success(), String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn no_row_starts_while_a_committed_id_is_missing() {
+    let (dir, cluster) = start(&["--workers", "2", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    let load = |rows: &[&str], options: &str| load_ids(dir.path(), &cluster, rows, options);
+    for (name, (old, new)) in
+        [("007", "7"), ("2027-01-02", "1/2/27"), ("MARCH1", "1-Mar"), ("é =%20", "e")]
+            .iter()
+            .enumerate()
+    {
+        let (old_row, options) = (&format!("{old},007"), &format!("{name} --id ref"));
+        assert!(load(&[old_row], options).0);
+        let (is_ok, said) = load(&[&format!("{new},7"), "next,bo"], options);
+        assert!(
+            !is_ok && said.contains(&format!("`{old}`")) && said.contains("--partial"),
+            "{said}"
+        );
+        assert!(load(&["next,bo", old_row], options).0);
+    }
+    assert_eq!(["007", "7", "bo"].map(|key| balance(&client, key)), [20, 0, 20]);
+
+    let overlapping = ["next,bo", "last,bo"];
+    assert!(
+        !load(&overlapping, "0 --id ref").0 && !load(&overlapping, "0 --ignore ref --partial").0
+    );
+    assert!(load(&overlapping, "0 --id ref --partial").0 && load(&overlapping, "0 --id ref").0);
+    assert_eq!(balance(&client, "bo"), 25);
+
+    // What an `import` of commit fb3f8a36 sends for the row `ada,5`.
+    for id in ["old:46ddecad8395f0bec788beb973646f31:1", "own:id:a"] {
+        client.commit(&format!("import:{id}"), "wallet/ada/deposit", r#"{"amount": 5}"#);
+    }
+    for options in ["old --ignore ref", "own --id ref"] {
+        assert!(load(&["A,Ada"], options).1.contains("lacks a row"));
+        assert!(load(&["a,ada", "b,cy"], options).0);
+    }
+    assert_eq!(["ada", "Ada", "cy"].map(|key| balance(&client, key)), [10, 0, 10]);
+}
+
+#[test]
+fn an_id_that_has_not_run_may_leave_the_file_and_return() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    let load = |rows: &[&str]| load_ids(dir.path(), &cluster, rows, "a --id ref").0;
+    // Another run has noted `007`, and sends it late. The first two words are of commit faa61d04.
+    client.commit("note", "$imports/import:a:0/write", r#"{"text":"id id=1=f id:007="}"#);
+    assert!(!load(&["7,ada", &format!("{},ada", "8".repeat(200))]));
+    client.call("import:a:id:007", "wallet/ada/deposit", r#"{"amount":5}"#);
+    assert_eq!(balance(&client, "ada"), 5);
+    for _ in 0..2 {
+        assert!(load(&["7,ada", "8,ada", "007,ada"]));
+        assert!(!load(&["7,ada", "8,ada", "07,ada"]));
+        assert_eq!(balance(&client, "ada"), 15);
+    }
 }

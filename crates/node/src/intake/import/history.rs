@@ -3,20 +3,21 @@
 use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::hash::Hash;
-use std::path::Path;
 
 use anyhow::Context;
 use epochwright_client::{Call, Client, Error, Outcome};
 use epochwright_engine::imports;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use serde_json::{Value, json};
 
-use super::rewritten::{Calls, is_numeric};
+use super::own_ids::OwnId;
 use super::row_id::RowId;
-use super::unnoted;
-use crate::intake::OWN_ID;
 use crate::intake::sender::{is_reused, patiently};
 use crate::tuning::TUNING;
+
+/// What would end a word or an ID in the notes, or take more room in JSON.
+const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'=').add(b'%').add(b'"').add(b'\\');
 
 /// A word in the notes. It is stored data.
 pub(super) enum Note {
@@ -24,40 +25,42 @@ pub(super) enum Note {
     Given(RowId, u64),
     /// No row may run under this ID any more, though one may have.
     Withdrawn(RowId),
-    Aborted(RowId),
-    /// A run has had rows with IDs of their own.
-    OwnIds,
-    /// A run may send this ID of a row's own, which a spreadsheet may [rewrite](super::rewritten), for the call with this hash.
-    Numeric(String, Option<u64>),
+    /// Either of those, for an ID of a row's own.
+    Own(OwnId, State),
+    /// With an ID of either kind.
+    Aborted(String),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum State {
+    Given,
+    Withdrawn,
 }
 
 impl fmt::Display for Note {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Given(id, spelling) => write!(f, "{id}={spelling:x}"),
-            Self::Withdrawn(id) => write!(f, "{id}=withdrawn"),
-            Self::Aborted(id) => write!(f, "{id}=aborted"),
-            Self::OwnIds => f.write_str("id"),
-            Self::Numeric(id, None) => write!(f, "id={}=", id.replace(' ', "_")),
-            Self::Numeric(id, Some(call)) => write!(f, "id={}={call:x}", id.replace(' ', "_")),
-        }
+        let (id, rest) = match self {
+            Self::Given(id, spelling) => return write!(f, "{id}={spelling:x}"),
+            Self::Withdrawn(id) => (id.to_string(), "withdrawn"),
+            Self::Own(id, State::Given) => (id.to_string(), ""),
+            Self::Own(id, State::Withdrawn) => (id.to_string(), "withdrawn"),
+            Self::Aborted(id) => (id.clone(), "aborted"),
+        };
+        write!(f, "{}={rest}", utf8_percent_encode(&id, ESCAPED))
     }
 }
 
 impl Note {
     fn parse(word: &str) -> Option<Self> {
-        let Some((id, rest)) = word.split_once('=') else {
-            return (word == "id").then_some(Self::OwnIds);
-        };
-        if id == "id" {
-            let (id, call) = rest.split_once('=')?;
-            return Some(Self::Numeric(id.replace('_', " "), u64::from_str_radix(call, 16).ok()));
-        }
-        let id = RowId::parse(id)?;
-        Some(match rest {
-            "withdrawn" => Self::Withdrawn(id),
-            "aborted" => Self::Aborted(id),
-            spelling => Self::Given(id, u64::from_str_radix(spelling, 16).ok()?),
+        let (id, rest) = word.split_once('=')?;
+        let id = percent_decode_str(id).decode_utf8().ok()?;
+        Some(match (RowId::parse(&id), rest) {
+            (_, "aborted") => Self::Aborted(id.into()),
+            (Some(id), "withdrawn") => Self::Withdrawn(id),
+            (Some(id), spelling) => Self::Given(id, u64::from_str_radix(spelling, 16).ok()?),
+            (None, "withdrawn") => Self::Own(OwnId::parse(&id)?, State::Withdrawn),
+            (None, "") => Self::Own(OwnId::parse(&id)?, State::Given),
+            (None, _) => return None,
         })
     }
 }
@@ -68,17 +71,17 @@ pub(super) struct History {
     pages: usize,
     /// Each ID that a run may have sent, with its row's spelling unless it is withdrawn.
     pub(super) noted: HashMap<RowId, Option<u64>>,
-    /// Used IDs that the store has shown.
+    /// The IDs that had been used when this run began.
     pub(super) listed: Vec<RowId>,
-    aborted: HashSet<RowId>,
-    pub(super) has_own_ids: bool,
-    pub(super) numeric_ids: Calls,
+    /// The rows' own IDs that are noted or used.
+    pub(super) own: HashMap<OwnId, State>,
+    aborted: HashSet<String>,
 }
 
 impl History {
     pub(super) fn new(client: Client, job: String) -> Self {
-        let (noted, listed, aborted, numeric_ids) = Default::default();
-        Self { client, job, pages: 0, noted, listed, aborted, has_own_ids: false, numeric_ids }
+        let (noted, listed, own, aborted) = Default::default();
+        Self { client, job, pages: 0, noted, listed, own, aborted }
     }
 
     /// Reads the notes that are new.
@@ -93,30 +96,28 @@ impl History {
         }
     }
 
-    /// Commit fb3f8a36 left no notes, and only the store can list its IDs. So if there are no notes yet,
-    /// this reads the store of the cluster in `dir`.
-    pub(super) async fn list_unnoted(&mut self, dir: &Path) -> anyhow::Result<()> {
+    /// Has the cluster list the used IDs. The notes may lack some, since commit fb3f8a36 left none.
+    pub(super) async fn list(&mut self) -> anyhow::Result<()> {
+        // This waits quietly until the workers run.
         self.catch_up().await?;
-        if !self.noted.is_empty() || self.has_own_ids {
-            return Ok(());
+        let ids = patiently(|| self.client.imported_ids(&self.job)).await;
+        for id in ids.context("the gateways do not say which rows have run")? {
+            self.listed.extend(RowId::parse(&id).filter(|it| !self.noted.contains_key(it)));
+            if let Some(id) = OwnId::parse(&id) {
+                self.own.entry(id).or_insert(State::Given);
+            }
         }
-        let ids = unnoted::stored_ids(dir, &format!("{}:", self.job)).await?;
-        self.listed = ids.iter().filter_map(|it| RowId::parse(it)).collect();
-        let own = || ids.iter().filter_map(|it| it.strip_prefix(OWN_ID));
-        let numeric = own().filter(|it| is_numeric(it));
-        let mut notes = Vec::from_iter(numeric.map(|it| Note::Numeric(it.into(), None)));
-        notes.extend((own().next().is_some() && self.listed.is_empty()).then_some(Note::OwnIds));
-        self.insist_on(&notes).await
+        Ok(())
     }
 
     fn take_page(&mut self, text: &str) -> anyhow::Result<()> {
-        for word in text.split(' ') {
+        // Commit faa61d04 wrote such words for some own IDs. The listing has all of them.
+        for word in text.split(' ').filter(|word| word.split('=').next() != Some("id")) {
             match Note::parse(word).context("its notes are unreadable")? {
                 Note::Given(id, spelling) => drop(self.noted.insert(id, Some(spelling))),
                 Note::Withdrawn(id) => drop(self.noted.insert(id, None)),
+                Note::Own(id, state) => drop(self.own.insert(id, state)),
                 Note::Aborted(id) => drop(self.aborted.insert(id)),
-                Note::OwnIds => self.has_own_ids = true,
-                Note::Numeric(id, call) => drop(self.numeric_ids.insert(id, call)),
             }
         }
         self.pages += 1;
@@ -125,8 +126,13 @@ impl History {
 
     /// Returns false if another run has added to the notes since they were read.
     pub(super) async fn note(&mut self, notes: &[Note]) -> anyhow::Result<bool> {
-        for page in notes.chunks(TUNING.intake.page_ids) {
-            let text = Vec::from_iter(page.iter().map(Note::to_string)).join(" ");
+        let mut words = notes.iter().map(Note::to_string);
+        while let Some(mut text) = words.next() {
+            while text.len() < TUNING.intake.page_bytes
+                && let Some(word) = words.next()
+            {
+                text.extend([" ", &word]);
+            }
             let write = self.on_next_page(imports::WRITE, json!({"text": text}))?;
             if !patiently(|| self.client.send(write.clone())).await?.into_result::<bool>()? {
                 return Ok(false);
@@ -138,13 +144,10 @@ impl History {
 
     /// With these notes, a token that may not look up requests can still fix an aborted row.
     pub(super) async fn note_aborts(&mut self, requests: &[String]) -> anyhow::Result<()> {
-        let ids = requests.iter().filter_map(|it| RowId::parse(it.get(self.job.len() + 1..)?));
-        let notes = Vec::from_iter(ids.filter(|it| !self.aborted.contains(it)).map(Note::Aborted));
-        self.insist_on(&notes).await
-    }
-
-    async fn insist_on(&mut self, notes: &[Note]) -> anyhow::Result<()> {
-        while !self.note(notes).await? {
+        let ids = requests.iter().filter_map(|it| it.get(self.job.len() + 1..));
+        let new = ids.filter(|it| !self.aborted.contains(*it));
+        let notes = Vec::from_iter(new.map(|it| Note::Aborted(it.into())));
+        while !self.note(&notes).await? {
             self.catch_up().await?;
         }
         Ok(())
@@ -164,20 +167,18 @@ impl History {
         self.refusing("none", ids).await
     }
 
-    /// The same for rows' own IDs.
-    pub(super) async fn used_own(
+    /// Uses up withdrawn IDs, so that a run which still holds one cannot commit its row.
+    /// Returns those under which a row came first.
+    pub(super) async fn use_up<Id: fmt::Display + Eq + Hash>(
         &self,
-        ids: impl Iterator<Item = String>,
-    ) -> anyhow::Result<HashSet<String>> {
-        let used = self.used(ids.map(|id| format!("{OWN_ID}{id}"))).await?;
-        Ok(used.into_iter().map(|id| id[OWN_ID.len()..].to_owned()).collect())
+        withdrawn: impl IntoIterator<Item = Id>,
+    ) -> anyhow::Result<HashSet<Id>> {
+        self.refusing(imports::WRITE, withdrawn).await
     }
 
-    /// Uses up the withdrawn IDs, so that a run which still holds one cannot commit its row.
-    /// Returns those under which a row came first.
-    pub(super) async fn close_withdrawn(&self) -> anyhow::Result<HashSet<RowId>> {
-        let withdrawn = self.noted.iter().filter(|(_, spelling)| spelling.is_none());
-        self.refusing(imports::WRITE, withdrawn.map(|(id, _)| *id)).await
+    /// Whether it is short enough to be sent.
+    pub(super) fn fits(&self, id: &impl fmt::Display) -> bool {
+        self.job.len() + 1 + id.to_string().len() <= epochwright_api::limits::ID_BYTES
     }
 
     /// Calls a function that changes nothing under each ID, and returns those that another call has used.
@@ -195,6 +196,7 @@ impl History {
                 _ => anyhow::bail!("{}", reply.error.unwrap_or_default()),
             }
         };
+        let ids = ids.into_iter().filter(|id| self.fits(id));
         let answers = stream::iter(ids).map(ask).buffer_unordered(TUNING.intake.window_records);
         answers.try_filter_map(async |id| Ok(id)).try_collect().await
     }
@@ -206,10 +208,10 @@ impl History {
     }
 
     /// Those of the used IDs that committed, or whose outcome is neither noted nor open to this token.
-    pub(super) fn committed(
+    pub(super) fn committed<Id: fmt::Display>(
         &self,
-        used: Vec<RowId>,
-    ) -> impl Stream<Item = Result<RowId, Error>> + Unpin {
+        used: Vec<Id>,
+    ) -> impl Stream<Item = Result<Id, Error>> + Unpin {
         let ask = move |id| async move {
             let request = format!("{}:{id}", self.job);
             match patiently(|| self.client.request(&request)).await {
@@ -218,7 +220,8 @@ impl History {
                 Err(error) => Err(error),
             }
         };
-        let open = stream::iter(used.into_iter().filter(|it| !self.aborted.contains(it)));
+        let open =
+            stream::iter(used.into_iter().filter(|it| !self.aborted.contains(&it.to_string())));
         let answers = open.map(ask).buffer_unordered(TUNING.intake.lookups);
         answers.try_filter_map(|id| std::future::ready(Ok(id)))
     }

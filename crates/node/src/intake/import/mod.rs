@@ -5,8 +5,8 @@
 //! another ID, and [`plan`] sees to it that such a row does not run again.
 
 mod history;
+mod own_ids;
 mod plan;
-mod rewritten;
 mod row_id;
 mod source;
 mod unnoted;
@@ -41,6 +41,9 @@ pub(crate) struct Args {
     file: PathBuf,
     #[command(flatten)]
     mapping: Mapping,
+    /// The file may lack rows that have run under this name. Every row needs an ID, and one whose ID was rewritten runs again
+    #[arg(long)]
+    partial: bool,
     /// Where to write the refused rows [default: FILE.refused.csv or FILE.refused.ndjson]
     #[arg(long, value_name = "FILE")]
     refused: Option<PathBuf>,
@@ -121,7 +124,7 @@ impl Refused {
 
 /// Fails unless every row committed, so that scripts can tell.
 pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
-    let Args { file, mut mapping, refused, cluster } = args;
+    let Args { file, mut mapping, partial, refused, cluster } = args;
     mapping.find_parameters(application)?;
     let unreadable = format!("cannot import {}", file.display());
     let (name, has_one_function) = (mapping.name.clone(), mapping.function.is_some());
@@ -142,10 +145,8 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let (mut history, mut aborted) = (History::new(client.clone(), job.clone()), Vec::new());
         let plan = {
             let mut planning = pin!(async {
-                if let Some(dir) = cluster.gateways.dir.as_deref().filter(|it| unnoted::is_own(it)) {
-                    history.list_unnoted(dir).await?;
-                }
-                Plan::make(&mut history, &source).await
+                history.list().await?;
+                Plan::make(&mut history, &source, partial).await
             });
             loop {
                 tokio::select! {

@@ -6,13 +6,15 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
+use anyhow::ensure;
 use epochwright_client::{Call, Problem};
 use futures::TryStreamExt;
 
 use super::history::{History, Note};
+use super::own_ids::{OwnId, OwnIds, UsedUp};
 use super::row_id::{self, Hash, RowId};
 use super::source::Source;
-use super::{rewritten, unnoted};
+use super::unnoted;
 use crate::intake::Draft;
 use crate::intake::sender::REUSED;
 
@@ -21,9 +23,8 @@ pub(super) struct Plan {
     /// Why no row may start. Only the rows that have their replies then have numbers.
     halt: Option<String>,
     /// The own IDs that have their replies, among those of the rows that may not start.
-    finished: HashSet<String>,
-    /// The rows' own IDs that may be earlier ones in another form, each with that one.
-    suspects: HashMap<String, String>,
+    finished: HashSet<OwnId>,
+    used_up: UsedUp,
 }
 
 /// A well-formed row that has no ID of its own.
@@ -43,25 +44,33 @@ impl Entry {
 
 impl Plan {
     /// Runs no row. When it returns, the cluster has a note of every ID that the plan may send.
-    pub(super) async fn make(history: &mut History, source: &Source) -> anyhow::Result<Self> {
+    pub(super) async fn make(
+        history: &mut History,
+        source: &Source,
+        is_partial: bool,
+    ) -> anyhow::Result<Self> {
         loop {
             history.catch_up().await?;
-            if let Some(plan) = Self::attempt(history, source).await? {
+            if let Some(plan) = Self::attempt(history, source, is_partial).await? {
                 return Ok(plan);
             }
         }
     }
 
     /// Returns nothing if the notes have changed meanwhile.
-    async fn attempt(history: &mut History, source: &Source) -> anyhow::Result<Option<Self>> {
-        let (mut rows, has_own_ids, short_ids) = entries(source)?;
-        let mut suspects = rewritten::suspects(&short_ids, &history.numeric_ids);
-        let answered = history.used_own(suspects.keys().cloned()).await?;
-        suspects.retain(|id, _| !answered.contains(id));
+    async fn attempt(
+        history: &mut History,
+        source: &Source,
+        is_partial: bool,
+    ) -> anyhow::Result<Option<Self>> {
+        let (mut rows, own_ids) = entries(source)?;
+        ensure!(!is_partial || rows.is_empty(), "with --partial, every row needs an ID; give --id");
+        let has_own_ids = !own_ids.is_empty();
+        let own = OwnIds::compare(history, own_ids, is_partial).await?;
         let absent = number_from_notes(history, &mut rows).await?;
-        let mut unclaimed = unnoted::used_ids(history, &rows).await?;
+        let withdrawn = history.noted.iter().filter(|(_, spelling)| spelling.is_none());
+        let mut unclaimed = history.use_up(withdrawn.map(|(id, _)| *id)).await?;
         unclaimed.extend(history.listed.iter().filter(|it| !history.noted.contains_key(it)));
-        unclaimed.extend(history.close_withdrawn().await?);
         for may_start in [true, false] {
             unnoted::adopt(history, source, &mut unclaimed, &mut rows, may_start).await?;
         }
@@ -74,31 +83,24 @@ impl Plan {
 
         let used = history.used(absent.iter().copied()).await?;
         let unused = absent.into_iter().filter(|it| !used.contains(it));
-        let withdrawals = Vec::from_iter(unused.map(Note::Withdrawn));
+        let withdrawals = Vec::from_iter(unused.map(Note::Withdrawn).chain(own.withdrawals));
         unclaimed.extend(used);
-        let halt = match missing(history, unclaimed, &mut rows).await? {
-            Some(id) => Some(format!(
-                "this file lacks a row that has run under this name (its request ID ends in {id}), \
-                 and this row may be that one in another form. Put that row back as it was, or \
-                 import only rows that have not run, under a new --name"
-            )),
-            None if history.has_own_ids && !has_own_ids => {
-                Some("an earlier run under this name had --id; give it again".into())
+        let halt = match (missing(history, unclaimed, &mut rows).await?, own.missing) {
+            (Some(id), _) => Some(lacks(&format!("its request ID ends in {id}"), "")),
+            (None, Some(id)) => {
+                let advice = if rows.is_empty() {
+                    ". If this is another file, whose IDs are written as before, give --partial"
+                } else {
+                    ". If an earlier run had --id, give it again"
+                };
+                Some(lacks(&format!("its ID is `{}`", id.text), advice))
             }
-            // Commit fb3f8a36 accepted an empty ID, which no row would keep if it were fixed.
-            None if !short_ids.contains_key("")
-                && !history.used_own([String::new()].into_iter()).await?.is_empty() =>
-            {
-                Some(
-                    "this file lacks a row that has run with an empty `id`; put it back as it was"
-                        .into(),
-                )
-            }
-            None => None,
+            (None, None) => None,
         };
-        let (mut drafts, mut own_ids) = (source.rows()?, Vec::new());
+        let (mut drafts, mut own_ids, used_up) = (source.rows()?, Vec::new(), own.used_up);
         while has_own_ids && let Some(draft) = drafts.next_draft()? {
-            own_ids.extend(draft.own_id().filter(|_| halt.is_some() || draft.flaw.is_some()));
+            let text = draft.id.filter(|_| halt.is_some() || draft.flaw.is_some());
+            own_ids.extend(text.map(|it| used_up.id_of(&it)));
         }
         let finished = history.used(own_ids).await?;
         if halt.is_some() {
@@ -106,62 +108,54 @@ impl Plan {
             for row in &mut rows {
                 row.number = row.id().filter(|it| used.contains(it)).map(|it| it.number);
             }
-            return Ok(Some(Self { rows: rows.into_iter(), halt, finished, suspects }));
+            return Ok(Some(Self { rows: rows.into_iter(), halt, finished, used_up }));
         }
         if !withdrawals.is_empty() {
             history.note(&withdrawals).await?;
             return Ok(None);
         }
         number_new_rows(history, &mut rows, &mut notes);
-        notes.extend((has_own_ids && !history.has_own_ids).then_some(Note::OwnIds));
-        let is_new =
-            |id: &String| !history.numeric_ids.contains_key(id) && !suspects.contains_key(id);
-        let numeric =
-            short_ids.into_iter().filter(|(id, _)| rewritten::is_numeric(id) && is_new(id));
-        notes.extend(numeric.map(|(id, call)| Note::Numeric(id, call)));
-        Ok(history.note(&notes).await?.then(|| Self {
-            rows: rows.into_iter(),
-            halt,
-            finished,
-            suspects,
-        }))
+        notes.extend(own.notes);
+        let plan = Self { rows: rows.into_iter(), halt, finished, used_up };
+        Ok(history.note(&notes).await?.then_some(plan))
     }
 
     /// It must be given each well-formed row, in order.
     pub(super) fn call(&mut self, job: &str, mut draft: Draft) -> Result<Call, Problem> {
-        let row = draft.id.is_none().then(|| self.rows.next().expect("the copy does not change"));
+        let own = draft.id.take().map(|it| self.used_up.id_of(&it));
+        let row = own.is_none().then(|| self.rows.next().expect("the copy does not change"));
         let id = row.and_then(|it| it.id());
-        if id.is_some() || draft.own_id().is_some_and(|it| self.finished.contains(&it)) {
+        if id.is_some() || own.as_ref().is_some_and(|it| self.finished.contains(it)) {
             draft.flaw = None;
         } else if let (Some(reason), None) = (&self.halt, &draft.flaw) {
             return Err(Problem { code: REUSED.into(), message: reason.clone() });
         }
-        if let Some(earlier) = draft.id.as_ref().and_then(|it| self.suspects.get(it)) {
-            let message = format!(
-                "its ID may be `{earlier}` of an earlier run, which a spreadsheet has rewritten. Put \
-                 that ID back, or if this is another row, import it under a new --name"
-            );
-            return Err(Problem { code: REUSED.into(), message });
-        }
-        draft.into_call(job, |_| id.expect("only a halt leaves rows unnumbered").to_string())
+        draft.into_call(job, |_| match own {
+            Some(own) => own.to_string(),
+            None => id.expect("only a halt leaves rows unnumbered").to_string(),
+        })
     }
 }
 
-/// Also returns whether any row has an ID of its own, and those that may be numbers or dates.
-fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, bool, rewritten::Calls)> {
-    let mut short_ids = HashMap::new();
-    let (mut rows, mut entries, mut has_own_ids) = (source.rows()?, Vec::new(), false);
+fn lacks(which: &str, advice: &str) -> String {
+    format!(
+        "this file lacks a row that has run under this name ({which}), and this row may be that \
+         one in another form. Put that row back as it was, or import only rows that have not run, \
+         under a new --name{advice}"
+    )
+}
+
+/// Also returns the IDs of the rows that have their own.
+fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, Vec<String>)> {
+    let (mut rows, mut entries, mut own_ids) = (source.rows()?, Vec::new(), Vec::new());
     while let Some(draft) = rows.next_draft()? {
-        has_own_ids |= draft.id.is_some();
         if draft.id.is_none() {
             let (hash, spelling) = (row_id::hash(&draft), row_id::spelling(&draft));
             entries.push(Entry { hash, spelling, may_start: draft.flaw.is_none(), number: None });
         }
-        if let Some(id) = draft.id.as_ref().filter(|it| it.len() <= rewritten::MAX_BYTES) {
-            short_ids.insert(id.clone(), Some(u128::from_le_bytes(row_id::hash(&draft)) as u64));
-        }
+        own_ids.extend(draft.id);
     }
-    Ok((entries, has_own_ids, short_ids))
+    Ok((entries, own_ids))
 }
 
 /// Returns the IDs that were given to rows which the file no longer has.
@@ -225,7 +219,7 @@ async fn missing(
 fn number_new_rows(history: &History, rows: &mut [Entry], notes: &mut Vec<Note>) {
     let taken = HashSet::<RowId>::from_iter(notes.iter().filter_map(|note| match note {
         Note::Given(id, _) | Note::Withdrawn(id) => Some(*id),
-        Note::Aborted(_) | Note::OwnIds | Note::Numeric(..) => None,
+        Note::Aborted(_) | Note::Own(..) => None,
     }));
     let mut last = HashMap::<Hash, u32>::new();
     for row in rows.iter_mut().filter(|it| it.number.is_none() && it.may_start) {

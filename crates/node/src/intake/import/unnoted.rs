@@ -2,70 +2,15 @@
 //! Commit fb3f8a36 left no notes at all.
 
 use std::collections::{HashMap, HashSet};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
-use anyhow::Context;
 use epochwright_client::Call;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{sleep, timeout};
 
 use super::history::History;
 use super::plan::Entry;
 use super::row_id::{Hash, RowId};
 use super::source::Source;
-use crate::remote::{Addresses, Cluster, with_retries, worker_in};
 use crate::tuning::TUNING;
-
-/// How many numbers past a hash's rows are tried, for a small file or once any unnoted ID has turned up.
-/// A row that was refused took a number too, and may have been fixed since.
-const REACH: u32 = 16;
-const SMALL_FILE_ROWS: usize = 1000;
-
-/// Whether this user may read the log and the store of the cluster in `dir`. Any other is only a client.
-pub(super) fn is_own(dir: &Path) -> bool {
-    let owner = |path: &Path| path.metadata().ok().map(|it| it.uid());
-    [Some(0), owner(&dir.join("up.lock"))].contains(&owner(Path::new("/proc/self")))
-}
-
-/// The rest of each answered ID that begins with `prefix`. Like all of an import, it waits while the cluster is down.
-pub(super) async fn stored_ids(dir: &Path, prefix: &str) -> anyhow::Result<Vec<String>> {
-    loop {
-        let listing = async {
-            let addresses = Addresses::of(&worker_in(dir)?)?;
-            let cluster =
-                timeout(TUNING.remote.connect_timeout, Cluster::connect(&addresses)).await??;
-            let (snapshots, pinned) = (cluster.snapshots().await?, cluster.pin_checkpoint().await?);
-            let ids = with_retries(|| snapshots.request_ids(&pinned.checkpoint, prefix)).await;
-            pinned.lease.release().await;
-            anyhow::Ok(ids)
-        };
-        match listing.await {
-            Ok(ids) => return ids.context("cannot find out which rows have run"),
-            Err(error) => eprintln!("Still trying: {error:#}."),
-        }
-        sleep(TUNING.remote.progress_interval).await;
-    }
-}
-
-/// The unnoted IDs that are used, among those that the rows without a number could have had.
-pub(super) async fn used_ids(history: &History, rows: &[Entry]) -> anyhow::Result<HashSet<RowId>> {
-    let unnumbered = rows.iter().filter(|it| it.number.is_none());
-    let mut counts = HashMap::<Hash, u32>::from_iter(unnumbered.map(|it| (it.hash, 0)));
-    for row in rows {
-        counts.entry(row.hash).and_modify(|it| *it += 1);
-    }
-    let within = |reach: u32| {
-        let ids = counts.iter().flat_map(move |(&hash, count)| {
-            (1..=count + reach).map(move |number| RowId { hash, number })
-        });
-        history.used(ids.filter(|it| !history.noted.contains_key(it)))
-    };
-    if counts.len() > SMALL_FILE_ROWS && within(0).await?.is_empty() {
-        return Ok(HashSet::new());
-    }
-    within(REACH).await
-}
 
 /// Moves each of the `used` IDs to a row that is the very call for which it was used, if there is one.
 pub(super) async fn adopt(
