@@ -12,6 +12,23 @@
 
 On one machine, four workers wrote 9 MB in 6 s to a store that took 300 kB a second. Their checkpoints took 3, 26 and 10 s, and nobody was evicted. We did not repeat the load on separate machines.
 
-**Still open.** The only bound on a part is its worker's limit on unsaved writes, and all workers may store that much at once. An upload that is slower than 400 kB a second is begun again after a minute or more, so such a part may never be stored.
-Smaller parts would stop commits on [a partly slow store](K32.md). Timeouts that grow would wait for minutes on a connection that an outage has left hanging. We built neither. The fix to try is to time an upload by its progress.
-`an_upload_that_keeps_advancing_is_not_begun_again_for_ever` is expected to fail.
+## Slow transfers
+
+**Seen.** A request was given up after 10 s plus its time at 400 kB a second, or after a minute on a worker. It then began again from its first byte. So a slower part was never stored. The same held for downloads, and for a backup whose 32 copies shared a slow link.
+
+**Fix.** Every limit in `failover.rs` now counts from the transfer's last step of 64 KiB. A connection that advances gets a rival only if a sample is far quicker.
+The last megabytes of an upload lie in the sockets' buffers, where no step shows. They get their time at 10 kB a second, for as long as the store answers pings. One copy at a time is sent beside such an upload, so a connection that hangs is replaced as soon as before.
+
+| option | verdict |
+|---|---|
+| Smaller parts | They would stop commits on [a partly slow store](K32.md). |
+| Timeouts that grow | They would wait for minutes on a connection that an outage has left hanging. |
+| Multipart uploads | An unfinished one keeps users' data where neither clean-up nor a purge looks. |
+| An HTTP client of our own, whose body reports its progress | It would have to repeat the library's settings for proxies and TLS. |
+| **Look at which of the body's buffers the connection holds** | Chosen (`advance.rs`). It depends on how `hyper` queues buffers, so a test checks that on real sockets. |
+
+**Test.** `a_transfer_that_keeps_advancing_is_not_begun_again`, `an_upload_gets_time_to_leave_the_buffers_while_the_store_answers`, `a_connection_that_hangs_or_crawls_is_still_replaced` and `transfers_show_their_steps_before_they_end`.
+
+**Cost.** If a store answers pings but takes no upload, a large one fails after up to 13 minutes, where it took one to three. A backup says so that much later.
+
+**Limits.** A part is bounded only by its worker's limit on unsaved writes. Input that comes faster than the store takes it must wait.

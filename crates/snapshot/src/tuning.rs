@@ -140,9 +140,15 @@ pub(crate) struct BackendTuning {
     pub(crate) sample_bytes: u64,
     /// Or else after this many hedge delays for each gateway asked, since one may hang only on large requests.
     pub(crate) busy_factor: u32,
-    /// Once every gateway has been asked, a request fails after this many hedge delays. A retry
-    /// would only add load to a slow store.
+    /// Once every gateway has been asked, a request fails after this many hedge delays without a step.
+    /// A retry would only add load to a slow store.
     pub(crate) timeout_factor: u32,
+    /// A transfer that has moved this many more bytes has made a *step*. So a trickle counts as silence.
+    pub(crate) step_bytes: usize,
+    /// The sockets at both ends can hold this much of an upload, and do not show how it advances.
+    pub(crate) buffered_bytes: u64,
+    /// While the store answers other requests, those bytes get the time that they take at this rate.
+    pub(crate) buffered_rate: f64,
     /// How many hedge delays one gateway's word that an object is missing waits for a second.
     pub(crate) doubt_factor: u32,
     /// How much of a slow answer is remembered after each faster one, so that the hedge delay
@@ -169,6 +175,9 @@ pub(crate) const BACKEND: BackendTuning = BackendTuning {
     sample_bytes: 1_000_000,
     busy_factor: 16,
     timeout_factor: 40,
+    step_bytes: 64 << 10,
+    buffered_bytes: 8_000_000,
+    buffered_rate: 10e3,
     doubt_factor: 8,
     slowness_decay: 0.9,
     avoid_for: Duration::from_secs(10),

@@ -18,6 +18,9 @@
 //! A burst of large requests overloads the store before any answer shows that. So lateness is no reason to
 //! copy a large request. Its gateway must also be silent to a tiny request that another one answers. Or
 //! a *sample* of it must pass through another gateway at a rate at which all of it would long have arrived.
+//!
+//! Time limits count from a transfer's last [step](Advance), so one that advances is never given up. The end of
+//! an upload lies in buffers, where no step shows. So an upload has patience too, while the store answers pings.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -31,8 +34,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::advance::Advance;
 use crate::insistent::insist;
 use crate::store::SAMPLE;
 use crate::tuning::BACKEND;
@@ -46,6 +50,43 @@ const PING: &str = "ping";
 
 /// Transfers a sample through a gateway, and says whether that worked.
 type Sample<'a> = &'a (dyn Fn(&'a Gateway) -> BoxFuture<'a, bool> + Sync);
+
+#[derive(Clone, Copy)]
+struct Transfer<'a> {
+    bytes: u64,
+    /// For how long it may advance without a step that shows.
+    unseen: Duration,
+    sample: Sample<'a>,
+}
+
+impl<'a> Transfer<'a> {
+    fn upload(bytes: u64) -> Self {
+        let unseen = bytes.min(BACKEND.buffered_bytes) as f64 / BACKEND.buffered_rate;
+        Self {
+            bytes,
+            unseen: Duration::from_secs_f64(unseen),
+            sample: &|it| it.takes_sample().boxed(),
+        }
+    }
+
+    fn hedge_delay(&self) -> Duration {
+        BACKEND.hedge_delay + Duration::from_secs_f64(self.bytes as f64 / BACKEND.slowest_rate)
+    }
+
+    fn timeout(&self) -> Duration {
+        self.hedge_delay() * BACKEND.timeout_factor
+    }
+
+    fn samples(&self) -> u32 {
+        self.bytes.div_ceil(BACKEND.sample_bytes) as u32
+    }
+
+    /// Whether a new connection may be far quicker than one that has taken this long so far.
+    async fn is_worth_copying(&self, gateway: &'a Gateway, taken: Duration) -> bool {
+        self.samples() <= 1
+            || timeout(taken / (4 * self.samples()), (self.sample)(gateway)).await == Ok(true)
+    }
+}
 
 pub(super) struct Failover {
     gateways: Vec<Gateway>,
@@ -175,28 +216,79 @@ impl Failover {
         bytes: u64,
         request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
-        self.hedged_transfer(bytes, &|_| std::future::ready(false).boxed(), request).await
+        let sample: Sample = &|_| std::future::ready(false).boxed();
+        self.hedged_transfer(Transfer { bytes, unseen: Duration::ZERO, sample }, request).await
     }
 
+    /// Begins a round of requests whenever the earlier ones have stood still, until the first has failed.
     async fn hedged_transfer<'a, T>(
         &'a self,
-        bytes: u64,
-        sample: Sample<'a>,
+        transfer: Transfer<'a>,
         request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
-        let hedge_delay =
-            BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
-        let (began, mut rounds) = (Instant::now(), FuturesUnordered::new());
-        let mut again_after = hedge_delay * BACKEND.timeout_factor;
+        let (began, mut rounds, mut advances) =
+            (Instant::now(), FuturesUnordered::new(), Vec::new());
+        let (mut next_look, mut unseen) = (began, transfer.unseen);
         loop {
-            rounds.push(self.ask_in_turn(bytes, hedge_delay, sample, &request));
-            if again_after >= self.patience {
-                return rounds.select_next_some().await;
+            let advance = Advance::default();
+            advances.push(advance.clone());
+            let round = Transfer { unseen: std::mem::take(&mut unseen), ..transfer };
+            let number = advances.len() - 1;
+            rounds.push(self.ask_in_turn(round, advance, &request).map(move |it| (number, it)));
+            next_look = next_look.max(Instant::now()) + transfer.timeout();
+            loop {
+                let is_alone = rounds.len() == 1;
+                let needs_another = async {
+                    sleep_until(next_look).await;
+                    let last_step = advances.iter().filter_map(Advance::last).max();
+                    match last_step.unwrap_or(began).elapsed() {
+                        still if still < transfer.timeout() => {
+                            is_alone
+                                && transfer
+                                    .is_worth_copying(self.gateway_order()[0], began.elapsed())
+                                    .await
+                        }
+                        still => still < self.patience || is_alone && still < transfer.unseen,
+                    }
+                };
+                let (number, mut answer) = tokio::select! {
+                    biased;
+                    ended = rounds.select_next_some() => ended,
+                    needs_another = needs_another => {
+                        if needs_another {
+                            break;
+                        }
+                        next_look = Instant::now() + transfer.timeout();
+                        continue;
+                    }
+                };
+                advances[number] = Advance::default();
+                let recent = BACKEND.hedge_delay * BACKEND.timeout_factor;
+                let advancing = |all: &[Advance]| {
+                    all.iter().filter_map(Advance::last).any(|it| it.elapsed() < recent)
+                };
+                let is_failure = |it: &Option<Result<T, Error>>| {
+                    it.as_ref().is_none_or(|it| it.as_ref().is_err_and(Error::is_outage))
+                };
+                if number > 0 && (answer.is_none() || is_failure(&answer) && advancing(&advances)) {
+                    continue;
+                }
+                while is_failure(&answer) && advancing(&advances) {
+                    let (number, later) = rounds.select_next_some().await;
+                    (advances[number], answer) = (Advance::default(), later);
+                }
+                let silence = || format!("no answer in {:.0?}", began.elapsed());
+                return answer.unwrap_or_else(|| Err(Error::unavailable(silence())));
             }
-            if let Ok(answer) = timeout_at(began + again_after, rounds.select_next_some()).await {
-                return answer;
-            }
-            again_after += hedge_delay * BACKEND.timeout_factor;
+        }
+    }
+
+    /// Ends once no gateway answers a ping in time.
+    async fn stops_answering(&self) {
+        let limit = BACKEND.hedge_delay * BACKEND.timeout_factor;
+        let pings = || FuturesUnordered::from_iter(self.gateways.iter().map(Gateway::ping));
+        while timeout(limit, pings().any(std::future::ready)).await == Ok(true) {
+            sleep(limit).await;
         }
     }
 
@@ -206,14 +298,14 @@ impl Failover {
         !has(name) && (has(claim::OBJECT) || !self.is_claimed.load(Ordering::Relaxed))
     }
 
-    /// Asks each gateway at most once.
+    /// Asks each gateway at most once. Returns nothing if it runs out of time.
     async fn ask_in_turn<'a, T>(
         &'a self,
-        bytes: u64,
-        hedge_delay: Duration,
-        sample: Sample<'a>,
+        transfer: Transfer<'a>,
+        advance: Advance,
         request: &impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
-    ) -> Result<T, Error> {
+    ) -> Option<Result<T, Error>> {
+        let (Transfer { bytes, sample, .. }, hedge_delay) = (transfer, transfer.hedge_delay());
         let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
         let (mut asked, mut last_sent) = (0, Instant::now());
@@ -223,17 +315,19 @@ impl Failover {
             let next = gateway_order.get(asked).filter(|it| denials.len() < 2 || it.is_healthy());
             if let Some(gateway) = next {
                 let sent = Instant::now();
-                attempts.push(request(gateway).map(move |answer| (asked, sent, answer)));
+                attempts
+                    .push(advance.watch(request(gateway)).map(move |answer| (asked, sent, answer)));
                 (asked, last_sent) = (asked + 1, sent);
             }
             let all_asked = next.is_none() || asked == gateway_order.len();
             let began = Instant::now();
+            let last_step = || advance.last().map_or(began, |it| it.max(began));
             let patience = |is_trusted| {
                 if is_trusted { hedge_delay.mul_f64(*self.slowness.lock()) } else { hedge_delay }
             };
             let deadline = || match (&missing, all_asked) {
                 (_, false) => began + patience(gateway_order[asked - 1].is_trusted()),
-                (None, true) => began + self.patience.max(hedge_delay * BACKEND.timeout_factor),
+                (None, true) => last_step() + self.patience.max(transfer.timeout()),
                 (Some(_), true) => {
                     let awaited = || {
                         (0..asked).filter(|at| !denials.contains(at)).map(|at| gateway_order[at])
@@ -254,19 +348,31 @@ impl Failover {
                     Err(late) if bytes > BACKEND.small_bytes && !all_asked && missing.is_none() => {
                         let silent = gateway_order[asked - 1].falls_silent(&gateway_order[asked..]);
                         let outrun = async {
-                            let sent = Instant::now();
-                            if !sample(gateway_order[asked]).await {
-                                return std::future::pending().await;
+                            let mut sent = Instant::now();
+                            while !sample(gateway_order[asked]).await {
+                                sleep(transfer.timeout()).await;
+                                sent = Instant::now();
                             }
-                            let samples = bytes.div_ceil(BACKEND.sample_bytes) as u32;
-                            sleep(hedge_delay.max(sent.elapsed() * samples * 2)).await;
+                            sleep(hedge_delay.max(sent.elapsed() * transfer.samples() * 2)).await;
                         };
-                        let (silent, outrun) = (pin!(silent), pin!(outrun));
-                        let silent = select(silent, outrun);
-                        let limit = began + hedge_delay * BACKEND.busy_factor * asked as u32;
-                        match select(attempts.next(), pin!(timeout_at(limit, silent))).await {
-                            Either::Left((answer, _)) => break Ok(answer),
-                            Either::Right(_) => break Err(late),
+                        let limit = hedge_delay * BACKEND.busy_factor * asked as u32;
+                        tokio::select! {
+                            biased;
+                            answer = attempts.next() => break Ok(answer),
+                            () = silent => break Err(late),
+                            () = outrun => break Err(late),
+                            () = reach(|| last_step() + limit) => break Err(late),
+                        }
+                    }
+                    Err(late) if all_asked && last_step().elapsed() < transfer.unseen => {
+                        tokio::select! {
+                            biased;
+                            answer = attempts.next() => break Ok(answer),
+                            () = self.stops_answering() => {}
+                            () = reach(|| last_step() + transfer.unseen) => {}
+                        }
+                        if Instant::now() >= deadline() {
+                            break Err(late);
                         }
                     }
                     outcome => break outcome,
@@ -277,7 +383,7 @@ impl Failover {
                     tracing::debug!(%error, "a gateway of the store failed");
                     gateway_order[place].avoid();
                     if all_asked && attempts.is_empty() {
-                        return Err(missing.unwrap_or(error));
+                        return Some(Err(missing.unwrap_or(error)));
                     }
                 }
                 Ok(Some((place, sent, Err(Error::Missing { object })))) => {
@@ -295,18 +401,13 @@ impl Failover {
                     self.answered(sent.elapsed().div_duration_f64(hedge_delay));
                     gateway_order[place].answered();
                     gateway_order[..place].iter().for_each(|overtaken| overtaken.avoid());
-                    return answer;
+                    return Some(answer);
                 }
                 _ if all_asked => {
-                    let Some(missing) = missing else {
-                        return Err(Error::unavailable(format!(
-                            "no answer in {:.0?}",
-                            began.elapsed()
-                        )));
-                    };
+                    let missing = missing?;
                     let late = (0..asked).filter(|place| !denials.contains(place));
                     late.for_each(|place| gateway_order[place].avoid());
-                    return Err(missing);
+                    return Some(Err(missing));
                 }
                 _ => {}
             }
@@ -314,10 +415,17 @@ impl Failover {
     }
 }
 
+/// Waits for a time that may move on meanwhile.
+async fn reach(deadline: impl Fn() -> Instant) {
+    while Instant::now() < deadline() {
+        sleep_until(deadline()).await;
+    }
+}
+
 #[async_trait]
 impl ObjectStore for Failover {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.hedged_transfer(bytes.len() as u64, &|it| it.takes_sample().boxed(), |it| {
+        self.hedged_transfer(Transfer::upload(bytes.len() as u64), |it| {
             it.store.put(name, bytes.clone())
         })
         .await
@@ -326,14 +434,10 @@ impl ObjectStore for Failover {
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
         let _permit = self.reads.acquire().await.expect("the semaphore is never closed");
         let range = part.within(u64::MAX);
-        let sample = Part::Last(BACKEND.sample_bytes);
-        let read = self
-            .hedged_transfer(
-                range.end - range.start,
-                &|it| it.store.get(name, sample.clone()).map(|it| it.is_ok()).boxed(),
-                |it| it.store.get(name, part.clone()),
-            )
-            .await;
+        let sample: Sample =
+            &|it| it.store.get(name, Part::Last(BACKEND.sample_bytes)).map(|it| it.is_ok()).boxed();
+        let download = Transfer { bytes: range.end - range.start, unseen: Duration::ZERO, sample };
+        let read = self.hedged_transfer(download, |it| it.store.get(name, part.clone())).await;
         self.is_claimed.fetch_or(name == claim::OBJECT && read.is_ok(), Ordering::Relaxed);
         match read {
             Err(error @ Error::Doubted { .. })
@@ -499,16 +603,60 @@ mod tests {
         assert_eq!(outcomes, [(96, 6), (96, 13), (96, 26), (96, 56)]);
     }
 
-    /// A known issue: see `journal/bugs/K43.md`.
+    /// Each attempt makes steps for its first number of seconds, and ends after the second number more.
+    /// The last pair is repeated. Returns whether the transfer worked, its attempts, and its seconds.
+    async fn transfer<'a>(
+        store: &'a Failover,
+        transfer: Transfer<'a>,
+        seconds: &[(u64, u64)],
+    ) -> (bool, usize, u64) {
+        let (start, attempts) = (Instant::now(), AtomicUsize::new(0));
+        let outcome = store.hedged_transfer(transfer, |_| {
+            let (shown, unseen) =
+                seconds[attempts.fetch_add(1, Ordering::Relaxed).min(seconds.len() - 1)];
+            Box::pin(async move {
+                for _ in 0..shown {
+                    sleep(Duration::from_secs(1)).await;
+                    Advance::current().step();
+                }
+                sleep(Duration::from_secs(unseen)).map(Ok).await
+            })
+        });
+        (outcome.await.is_ok(), attempts.into_inner(), start.elapsed().as_secs())
+    }
+
+    const NEVER: u64 = 1 << 20;
+
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "not stored in an hour")]
-    async fn an_upload_that_keeps_advancing_is_not_begun_again_for_ever() {
-        let (store, start) =
-            (failover(&[SOUND]).with_patience(Duration::from_secs(60)), Instant::now());
-        let upload = |_| sleep(Duration::from_secs(200)).map(Ok).boxed();
-        while store.hedged_request(70_000_000, upload).await.is_err() {
-            assert!(start.elapsed().as_secs() < 3600, "not stored in an hour");
+    async fn a_transfer_that_keeps_advancing_is_not_begun_again() {
+        for (gateways, patience) in [(1, 0), (1, 60), (3, 0), (3, 60)] {
+            let store =
+                failover(&[SOUND; 3][..gateways]).with_patience(Duration::from_secs(patience));
+            for megabytes in [5, 70] {
+                let sample: Sample =
+                    &|_| sleep(Duration::from_secs(2000 / megabytes)).map(|()| true).boxed();
+                let slow =
+                    Transfer { bytes: megabytes * 1_000_000, unseen: Duration::ZERO, sample };
+                assert_eq!(transfer(&store, slow, &[(2000, 0)]).await, (true, 1, 2000));
+            }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_gets_time_to_leave_the_buffers_while_the_store_answers() {
+        let (sound, frozen) = (failover(&[SOUND]), failover(&[FROZEN]));
+        let upload = Transfer::upload(4_000_000);
+        assert!(matches!(transfer(&sound, upload, &[(0, 200)]).await, (true, _, 200)));
+        assert!(matches!(transfer(&sound, upload, &[(0, NEVER)]).await, (false, _, 400)));
+        assert!(matches!(transfer(&frozen, upload, &[(0, NEVER)]).await, (false, _, 30)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_hangs_or_crawls_is_still_replaced() {
+        let (store, upload) = (failover(&[SOUND]), Transfer::upload(4_000_000));
+        assert_eq!(transfer(&store, upload, &[(0, NEVER), (1, 0)]).await, (true, 2, 21));
+        assert_eq!(transfer(&store, upload, &[(NEVER, 0), (1, 0)]).await, (true, 2, 21));
+        assert_eq!(transfer(&store, upload, &[(0, NEVER), (900, 0)]).await, (true, 2, 920));
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,6 +5,8 @@
 mod adapter;
 mod address;
 #[cfg(feature = "s3")]
+mod advance;
+#[cfg(feature = "s3")]
 mod failover;
 mod folder;
 #[cfg(feature = "s3")]

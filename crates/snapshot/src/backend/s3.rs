@@ -53,7 +53,7 @@ fn builders(bucket: &Bucket) -> Result<Vec<AmazonS3Builder>, String> {
     let builder = builder
         .with_bucket_name(&bucket.name)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "24h")
         .with_unsigned_payload(false)
         .with_http_connector(CheckingConnector)
         .with_disable_bulk_delete(true);

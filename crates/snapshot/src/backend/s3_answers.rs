@@ -15,6 +15,7 @@ use object_store::client::{
 };
 use serde::Deserialize;
 
+use super::advance;
 use super::s3_pace::Pace;
 
 #[derive(Debug)]
@@ -36,7 +37,7 @@ impl HttpService for Checking {
         // Requests for credentials come through here too, and are not signed.
         let is_for_s3 = request.headers().contains_key("x-amz-date");
         let gap = self.1.turn().await;
-        let response = self.0.execute(request).await?;
+        let response = advance::execute(&self.0, request).await?;
         let check = match response.status().as_u16() {
             200..300 if is_listing => whole_page,
             404 if is_for_s3 => no_such_key,
