@@ -13,7 +13,7 @@ Before it promotes a partition, it checks what they wrote as an upgrade would. I
 
 **Cost.** A version that cannot read the lost one's last writes is refused, where it used to run those calls in its own way.
 
-**Limits.** The check compares types with those of the newest checkpoint. If the lost version never stored one, the check shows only that its values can be decoded.
+**Still open** if the lost version never stored a checkpoint. Nothing then records its types, so [its calls run again](L40.md), as the scenario `lost_version_without_checkpoint` shows. A version's first cut could record them. That has not been tried.
 
 **Still open. A release that recorded no outputs crashed, with code that is not deterministic. No fix is possible.** Say that a call stored and returned 32 random bytes. The log has the call and a digest of 8 bytes, and no checkpoint has the result.
 Many results fit the same disks, so no recovery can know which one the client got. It can only stop, which is the default, or go on with another. A clean stop before the upgrade avoids this.

@@ -47,6 +47,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L36](L36.md) | A backup removed itself, because another history was ahead of it | fixed |
 | [L37](L37.md) | A lost value stayed lost when it was written again as it was | fixed |
 | [L38](L38.md) | Going back after a purge lost a dropped type's timers | fixed |
+| [L40](L40.md) | `--accept-replay-through` took writes that the version could not read | fixed |
 
 ## Wrong answers
 

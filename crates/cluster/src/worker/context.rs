@@ -71,9 +71,11 @@ impl Context {
         self.settings.accept_replay_through >= Some(epoch)
     }
 
-    /// Whether a recovery takes the epoch's outputs, and does not replay it.
+    /// Whether a recovery takes the epoch's outputs, and does not replay it. Another version's must be
+    /// checked first, against its types, and only a checkpoint records those.
     pub(super) fn can_redo(&self, cut: &Cut) -> bool {
-        cut.outputs.is_some() && (!self.is_foreign(cut) || self.is_waived(cut.epoch))
+        let can_check = || self.history.log().schema().last_version() == Some(cut.application);
+        cut.outputs.is_some() && (!self.is_foreign(cut) || self.is_waived(cut.epoch) && can_check())
     }
 
     fn is_foreign(&self, cut: &Cut) -> bool {
@@ -84,7 +86,7 @@ impl Context {
     pub(super) fn inherits_writes(&self) -> bool {
         let last = self.settings.accept_replay_through.unwrap_or(0);
         let mut waived = self.history.cuts(self.history.base() + 1..=last);
-        waived.any(|cut| self.is_foreign(cut) && cut.outputs.is_some())
+        waived.any(|cut| self.is_foreign(cut) && self.can_redo(cut))
     }
 
     pub(super) fn is_clusters_version(&self) -> bool {

@@ -200,6 +200,7 @@ scenarios! {
     accepted_divergence
     versions
     lost_version
+    lost_version_without_checkpoint
     drain
     upgrade
     damaged_input
