@@ -1,20 +1,40 @@
-//! Records that a topic began at offset 0, as soon as it has its first events.
+//! Has the cluster record where a topic starts, before a worker publishes to it.
 //!
-//! The [keeper](super::keeper) comes later, and has to take the log's word for where a topic starts. Events
-//! that were lost by then would pass for dropped ones.
+//! A first record takes the log's word for that. If it came after the first events, any that were lost by
+//! then would pass for dropped ones.
 
-use epochwright_cluster::{ControlRecord, TopicLedger, TopicRecord};
-use epochwright_log::{Log, LogError, Stream, Topics};
+use epochwright_cluster::ControlLog;
+use epochwright_log::LogError;
 
-/// Whether the topic has never had an event.
-pub(crate) async fn is_unused(topics: &dyn Topics, topic: &str) -> bool {
-    topics.bounds(topic).await.is_ok_and(|bounds| bounds.iter().all(|kept| kept.end == 0))
+use super::{Survey, Topic};
+
+impl Topic<'_> {
+    /// Returns once the topic has a record, or the ledger has no room for one.
+    pub(crate) async fn begin(self) -> Result<(), LogError> {
+        while awaits_record(&self.control.borrow(), self.name) {
+            let Survey { ledger, bounds, record, .. } = self.survey().await?;
+            let Some(mut record) = record else {
+                // Only a topic that exists has a record.
+                self.log.topics().publish(self.name, &[]).await?;
+                continue;
+            };
+            if ledger.get(self.name).is_none() {
+                // Without an age it would pass for a spent topic, whose place another may take.
+                ledger.age(&mut record, &bounds, None);
+                let (mut control, last) = (self.control.clone(), self.control.borrow().last_hash());
+                let proposed = self.propose(&ledger, ledger.change(self.name, Some(record))).await;
+                if proposed.is_err() {
+                    // While there are no cuts, more requests would only fill the log.
+                    control.wait_for(|it| it.last_hash() != last).await.ok();
+                    return proposed;
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
-/// It changes nothing if the topic has a record by now.
-pub(crate) async fn record(log: &dyn Log, topic: &str, partitions: usize) -> Result<(), LogError> {
-    let Some(incarnation) = log.topics().incarnation(topic).await? else { return Ok(()) };
-    let record = TopicRecord::new(incarnation, &vec![0..0; partitions]);
-    let request = ControlRecord::TopicChange(TopicLedger::default().change(topic, Some(record)));
-    log.append(Stream::Control, request.encode().into()).await.map(drop)
+pub(crate) fn awaits_record(control: &ControlLog, topic: &str) -> bool {
+    let ledger = control.topics();
+    ledger.get(topic).is_none() && (!ledger.is_full() || ledger.spent_topic().is_some())
 }

@@ -8,6 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use axum::http::{HeaderMap, StatusCode};
 use epochwright::client::{Client, Entities, Error, Event, Options};
+use epochwright_cluster::{ControlLog, ControlRecord};
+use epochwright_log::Stream;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use payments::invoice::{Invoice, Status};
 use serde_json::{Value, json};
@@ -359,5 +362,24 @@ async fn events_that_are_deleted_as_soon_as_their_topic_exists_count_as_lost() -
         response.text().await.unwrap().contains("accept-loss charges")
     })
     .await;
+    Ok(())
+}
+
+/// A worker may die just after its first publication.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_topic_has_its_record_before_its_first_event() -> Result<()> {
+    let (_dir, cluster, client) = start(&["--workers", "1"])?;
+    let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
+    let log = epochwright_log::connect(&log).await?;
+    let watch = async {
+        while log.topics().bounds("charges").await?.iter().all(|kept| kept.is_empty()) {}
+        let (bounds, mut control) = (log.bounds(Stream::Control).await?, ControlLog::default());
+        let mut records = log.read(Stream::Control, bounds.start).take(bounds.count());
+        while let Some(record) = records.next().await.transpose()? {
+            control.accept(record.offset, &ControlRecord::decode(&record.bytes).unwrap());
+        }
+        anyhow::Ok(control)
+    };
+    assert!(tokio::join!(check_out(&client, 0..1), watch).1?.topics().get("charges").is_some());
     Ok(())
 }

@@ -90,7 +90,8 @@ impl KafkaTopics {
     async fn send(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
         let is_recent = |used: &Instant| used.elapsed() < TUNING.kafka.idle_publisher;
         let (name, known) = (self.kafka_name(topic), self.in_use.lock().remove(topic));
-        let partitions = match known {
+        // Only a message would show that the topic has been deleted since.
+        let partitions = match known.filter(|_| !messages.is_empty()) {
             Some((partitions, _)) => partitions,
             None => self.partitions_in_use(&name).await?,
         };
