@@ -23,4 +23,4 @@ That start now stays: `a_replica_within_a_run_of_blank_cuts_keeps_the_start_of_t
 
 **Cost.** By arithmetic, steady reads take 25 ms after 45 minutes without a checkpoint, and 400 ms after a day. Slow functions then get `retry` sooner.
 
-**Still open.** The log's disk grows by at least 2.5 cuts a second for as long as the outage lasts, and a restart has to read them. In the end they [fill it](K28.md).
+**Limits.** The log's disk grows by at least 2.5 cuts a second during the outage, and a restart has to read them. The cuts [stop before they fill it](K28.md).

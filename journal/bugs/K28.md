@@ -24,12 +24,32 @@ Emptying it copied all of them before it freed a segment, and copies of control 
 
 The tests are `cuts_that_fill_most_of_the_disks_are_not_copied_into_the_rest` and `a_journal_with_more_events_than_there_is_room_to_copy_is_freed`.
 
-**Cost.** The last 320 MB of a disk hold no events, and take at most 40 MB a second. The last 160 MB hold no input.
+**Timers still filled the disks.** Cuts were never refused, and timers need no input. A review of the fix showed disks of 700 MiB full 12 s after input had stopped. [Idle cuts](H64.md) would do the same in days.
+The lone log kept no reserve, and a full cluster looked idle, so it waited 30 s for the checkpoint that its trim needed.
 
-**Still open.** Cuts are never refused, so in [a long enough outage of the store](H64.md) they fill the reserve, and no trim fits.
-A review of the fix showed that timers do so, since they need no input: at 24 MB/s, disks of 700 MiB were full 12 s after input had stopped. fb3f8a36 fails too. `testing/known-bugs/timers-fill-the-log.py` shows it. Workers would have to stop making cuts with outputs while the log refuses input.
-That review also killed a follower during an outage, with 644 MB of journal on a disk of 1 GiB. It then could not catch up, and logged nothing, because its obsolete journal is freed only after the snapshot is installed. That has no test.
-A disk that something else fills completely needs an operator too, and so does a single smaller disk that its journal has filled. The lone log keeps no reserve.
+The rule is now that each kind of record leaves room for those that lead to a trim, on the lone log too (`crates/log/src/embedded/room.rs`). The log tells every worker what is left.
 
-Outputs that are too large for their cut are refused like input, which may keep the checkpoint from coming. They need a request of their own.
-A full log also takes calls only some 30 s after the store has returned, since the trim needs a second checkpoint, and the cluster looks idle.
+| below | the log | the workers |
+|---|---|---|
+| 320 MB | refuses events | |
+| 210 MB | refuses input, from 200 MB | start no call or timer, send back the calls in the log, and take a checkpoint whenever a trim waits for one |
+| 160 MB | refuses the cuts and outputs of epochs that have started work | end the view if that happens, which rolls those epochs back |
+| 140 MB | | run only the epochs that take or announce a checkpoint |
+
+So the log stops growing, and a segment's copy still fits. These were weighed and rejected:
+
+- *Refusing all cuts but a checkpoint's.* Cuts form a chain, so the checkpoint's would wait behind a refused one.
+- *Only telling the workers.* Each may have 64 MB of outputs on their way by then.
+- *Letting outputs use the whole reserve.* That was built, and has the same flaw.
+- *Leaving the calls in the log.* A shard is trimmed only behind what an epoch has taken, so a backlog would keep the log full.
+
+That showed one more leak: outputs in a shard were trimmed only after a later call, which timers do not bring. Any epoch now moves a shard's end past them.
+
+The tests are `a_cluster_stops_before_it_has_filled_its_log_and_goes_on_when_the_store_is_back`, `outputs_cannot_take_the_room_that_a_checkpoint_needs`, `a_lone_log_keeps_the_room_that_a_checkpoint_needs`,
+and the transcripts `trimming_a_full_log`, `refused_epoch` and `trimming_outputs_without_input`. The simulator's log has no limit.
+
+**Cost.** The last 320 MB of a disk hold no events, and take at most 40 MB of input a second. The last 200 MB hold no input. Reads wait for the store too once under 140 MB are left.
+Each worker has one more connection to the log, and the protocol is 8.
+
+**Limits.** The last 140 MB are shared by what cannot be refused: calls that were deferred, a few kB for each failed worker, and the records of operators' commands.
+A disk that something else fills completely needs an operator. So does a single smaller disk that its journal has filled, while the other two go on. Kafka does not tell its free space.

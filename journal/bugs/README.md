@@ -226,7 +226,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H61](H61.md) | A burst over a slow link never finished | fixed |
 | [H62 and K38](H62.md) | A loop on a guess keeps restarting workers | partly fixed |
 | [H63](H63.md) | No action runs while the time is ahead | fixed |
-| [H64](H64.md) | Reads in an outage of the store filled the workers' memory | partly fixed |
+| [H64](H64.md) | Reads in an outage of the store filled the workers' memory | fixed |
 | [H65](H65.md) | A job never ends on a long key | fixed |
 | [H66](H66.md) | A replaced replica took its seat back | fixed |
 | [H67](H67.md) | Two runs of one restore left a cluster that could not start | fixed |
@@ -328,7 +328,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K25](K25-engine.md) | A purge leaves a dropped type's timers and an action's arguments | fixed |
 | [K26](K26.md) | Nothing warned before a certificate expired | partly fixed |
 | [K27](K27.md) | A rebooted replica waits for both others | open |
-| [K28](K28.md) | A log that had filled two disks could not trim itself free | partly fixed |
+| [K28](K28.md) | A log that had filled two disks could not trim itself free | fixed |
 | [K31](K31.md) | Your own Kafka can stop commits for over 30 s | open |
 | [K32](K32.md) | One slow machine of the store stopped commits | fixed |
 | [K33](K33.md) | A zone that was cut off link by link took healthy workers with it | partly fixed |

@@ -27,7 +27,6 @@ BUGS = [
     Bug("reboot", "rebooted-replica-waits-for-both-others.py"),
     Bug("screening", "quick-kills-start-screening.py", is_intermittent=True),
     Bug("K22", "bundled-kafka-answers-anybody.py"),
-    Bug("K28", "timers-fill-the-log.py", is_intermittent=True, needs_root=True),
     Bug("K40", "hang-outside-a-function-is-noticed-late.py", is_intermittent=True),
     Bug("K41", "starved-worker-notices-a-loop-late.py"),
     Bug("K42", "slow-function-holds-up-all-calls.py"),

@@ -12,6 +12,7 @@ mod feed;
 mod kafka;
 mod moving;
 mod replica_status;
+mod space;
 mod topics;
 mod tuning;
 
@@ -31,6 +32,7 @@ pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
 pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
 pub use moving::{Meanings, Move};
 pub use replica_status::{ReplicaState, ReplicaStatus};
+pub use space::{Rank, Space};
 pub use topics::{
     DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,
     is_filler, records_at,
@@ -85,7 +87,7 @@ pub enum LogError {
     Trimmed { wanted: Offset, first: Offset },
     #[error("the log is damaged: {0}")]
     Corrupt(String),
-    /// Records cannot be erased, and trying again would not help.
+    /// Records cannot be erased, or there is no room for [work](Rank::Work). Trying again would not help.
     #[error("{0}")]
     Refused(String),
 }
@@ -107,6 +109,21 @@ pub trait Log: Send + Sync {
     /// Panics if the record is larger than [`MAX_RECORD_BYTES`].
     fn append(&self, stream: Stream, record: Bytes)
     -> BoxFuture<'static, Result<Offset, LogError>>;
+
+    /// The same for a record whose rank is not the [usual one](Rank::usual) of its stream.
+    fn append_as(
+        &self,
+        _rank: Rank,
+        stream: Stream,
+        record: Bytes,
+    ) -> BoxFuture<'static, Result<Offset, LogError>> {
+        self.append(stream, record)
+    }
+
+    /// Tells how full the log is, whenever that changes and now and then. Kafka tells nothing.
+    fn watch_space(&self) -> BoxStream<'static, Space> {
+        futures::stream::empty().boxed()
+    }
 
     /// Connects ahead of the first append to `stream`, which would otherwise take longer.
     fn expect_appends(&self, _stream: Stream) {}

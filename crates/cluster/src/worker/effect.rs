@@ -33,6 +33,8 @@ pub enum Effect {
         attempt: u32,
         /// Its epoch, if it is a cut.
         cut: Option<Epoch>,
+        /// That epoch may have started calls or timers, so a log that is nearly full may refuse it.
+        is_work: bool,
         record: Bytes,
         /// The parts of what is to be stored with the record, or not at all. Readers do not get it.
         attachment: Vec<Bytes>,
@@ -157,7 +159,9 @@ pub struct LoadTicket {
 #[derive(Clone, Copy, Debug)]
 pub struct PieceAppend {
     pub shard: u16,
-    pub(crate) view: ViewNumber,
+    /// As for its epoch's cut.
+    pub is_work: bool,
+    pub view: ViewNumber,
     pub(super) epoch: Epoch,
     pub(super) index: usize,
     pub(super) began: Duration,

@@ -33,6 +33,11 @@ pub enum Event {
         view: ViewNumber,
         attempt: u32,
     },
+    /// The log has no room for the cut or an output of an epoch that has started work.
+    WorkRefused {
+        view: ViewNumber,
+    },
+    LogSpace(super::LogSpace),
 
     Input {
         view: ViewNumber,

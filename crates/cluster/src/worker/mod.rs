@@ -49,6 +49,7 @@ pub use checkpoint::history::TrimPoint;
 pub use checkpoint::store_watch::{Loss, LostStack, Witness};
 pub use context::Identity;
 pub use effect::{Effect, LoadTicket, PieceAppend};
+pub use epoch::admission::LogSpace;
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::status::{PeerFrame, PeerSummary};
 pub use event::Event;

@@ -26,6 +26,8 @@
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `audits`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
+//! | `log-space enough`, `log-space short`, `log-space spent` | tell all workers what is left on the log's disks |
+//! | `refuse-work` | the log refuses the held cuts of epochs that have started work, and drops the others |
 //! | `lose-held` | drop the effects that were held |
 //! | `break W W`, `heal W W` | a link |
 //! | `damage input`, `damage output`, `damage attachments`, `damage store` | |
@@ -40,7 +42,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_cluster::worker::Settings;
+use epochwright_cluster::worker::{LogSpace, Settings};
 use goldenscript::{Command, Runner};
 
 use crate::counter::Counter;
@@ -124,6 +126,10 @@ impl Runner for World {
             ("hold", things) => self.held.extend(things.iter().map(|thing| thing.to_string())),
             ("release", things) => self.held.retain(|thing| !things.contains(&thing.as_str())),
             ("fail-appends", landing) => self.fail_appends(landing),
+            ("log-space", ["enough"]) => self.report_log_space(LogSpace::Enough),
+            ("log-space", ["short"]) => self.report_log_space(LogSpace::Short),
+            ("log-space", ["spent"]) => self.report_log_space(LogSpace::Spent),
+            ("refuse-work", []) => self.refuse_work(),
             ("lose-held", []) => self.lose_held(),
             ("break", [one, other]) => self.set_link(one, other, false),
             ("heal", [one, other]) => self.set_link(one, other, true),
@@ -193,6 +199,9 @@ scenarios! {
     lost_output
     calls_behind_a_long_recovery
     trimming
+    trimming_a_full_log
+    trimming_outputs_without_input
+    refused_epoch
     trimming_during_a_move
     trimming_during_loads
     trimming_across_views

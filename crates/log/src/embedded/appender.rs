@@ -16,9 +16,10 @@ use super::folder::Identity;
 use super::packing::pack;
 use super::wire::{self, Action, Incoming, Outgoing, Remote, Request};
 use crate::tuning::TUNING;
-use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
+use crate::{LogError, MAX_RECORD_BYTES, Offset, Rank, Stream};
 
 struct Waiter {
+    rank: Rank,
     deadline: Instant,
     outcome: oneshot::Sender<Result<Offset, LogError>>,
     _permit: OwnedSemaphorePermit,
@@ -45,7 +46,11 @@ impl Appender {
         Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)) }
     }
 
-    pub(super) fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Offset, LogError>> {
+    pub(super) fn append(
+        &self,
+        rank: Rank,
+        record: Bytes,
+    ) -> BoxFuture<'static, Result<Offset, LogError>> {
         assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
         let (outcome, receiver) = oneshot::channel();
         match self
@@ -54,8 +59,12 @@ impl Appender {
             .try_acquire_many_owned((record.len() + TUNING.embedded.append_overhead_bytes) as u32)
         {
             Ok(permits) => {
-                let waiter =
-                    Waiter { deadline: Instant::now() + TUNING.timeout, outcome, _permit: permits };
+                let waiter = Waiter {
+                    rank,
+                    deadline: Instant::now() + TUNING.timeout,
+                    outcome,
+                    _permit: permits,
+                };
                 let _ = self.queue.send((record, waiter));
             }
             Err(_) => {
@@ -110,8 +119,9 @@ async fn pipeline(
     let send = async move {
         let mut next = Some(first);
         while let Some((record, waiter)) = next {
+            let rank = waiter.rank;
             let _ = sent.send(waiter);
-            outgoing.send(&pack(record)).await?;
+            outgoing.send(&(rank, pack(record))).await?;
             next = queue.recv().await;
         }
         Ok(())

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_link::Links;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
@@ -20,13 +20,13 @@ use super::filler::Filler;
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
 use super::topics::{Replicas, TopicClient, TopicRequest};
-use super::wire::{self, Action, Remote, Request};
+use super::wire::{self, Action, Connection, Remote, Request};
 use super::{frame, leader_watch, packing};
 use crate::address::AttemptError;
 use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Record, ReplicaStatus, Roll, Stream, Topics};
+use crate::{Log, LogError, Offset, Rank, Record, ReplicaStatus, Roll, Space, Stream, Topics};
 
 struct Client {
     server: Remote,
@@ -84,7 +84,31 @@ impl Log for Client {
         stream: Stream,
         record: Bytes,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        self.appenders[&stream].append(record)
+        self.append_as(Rank::usual(stream), stream, record)
+    }
+
+    fn append_as(
+        &self,
+        rank: Rank,
+        stream: Stream,
+        record: Bytes,
+    ) -> BoxFuture<'static, Result<Offset, LogError>> {
+        self.appenders[&stream].append(rank, record)
+    }
+
+    fn watch_space(&self) -> BoxStream<'static, Space> {
+        let request = Request::Use(self.identity, Stream::Control, Action::WatchSpace);
+        let start = (self.server.clone(), request, None);
+        let reports = stream::unfold(start, async |(server, request, mut connection)| {
+            loop {
+                let pause = server.pause();
+                match next_space(&server, &request, connection.take()).await {
+                    Ok((space, open)) => return Some((space, (server, request, Some(open)))),
+                    Err(_) => pause.await,
+                }
+            }
+        });
+        reports.boxed()
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
@@ -131,6 +155,18 @@ impl Log for Client {
     async fn confirm_deletion(&self) -> Result<(), LogError> {
         erase(&self.server, self.identity, Replicas::All).await
     }
+}
+
+async fn next_space(
+    server: &Remote,
+    request: &Request,
+    connection: Option<Connection>,
+) -> Result<(Space, Connection), LogError> {
+    let mut connection = match connection {
+        Some(open) => open,
+        None => wire::dial(server, request).await?.0,
+    };
+    Ok((wire::within(3 * TUNING.embedded.heartbeat, connection.0.answer()).await?, connection))
 }
 
 /// Returns once none of these servers has the bytes of a trimmed record.

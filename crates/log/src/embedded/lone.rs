@@ -7,24 +7,39 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::room::{Gauge, Room};
 use super::service::{Appended, Channel, Form, Service};
 use super::stale_copy::Starts;
 use super::store::Store;
 use super::topics::Replicas;
 use super::wire::Bounds;
+use crate::tuning::TUNING;
 use crate::{Digest, LogError, Offset, Stream};
 
 pub(super) struct Lone {
     pub(super) store: Arc<Store>,
     starts: Starts,
+    room: Gauge,
 }
 
 impl Lone {
     pub(super) fn new(store: Store) -> Lone {
         let starts = Starts::add(&store.folder.file("starts"), store.stream_ends());
-        Lone { store: Arc::new(store), starts }
+        Lone { room: Gauge::new(Room::measure(&store.folder)), store: Arc::new(store), starts }
+    }
+
+    pub(super) async fn watch_room(self: Arc<Self>) {
+        loop {
+            sleep(TUNING.embedded.heartbeat).await;
+            let room = Room::of(&self.store.folder).await;
+            if room.is_short() {
+                tracing::warn!(free = room.free, "the log's disk is nearly full");
+            }
+            self.room.set(room);
+        }
     }
 }
 
@@ -32,6 +47,10 @@ impl Lone {
 impl Service for Lone {
     fn starts(&self) -> &Starts {
         &self.starts
+    }
+
+    fn room(&self) -> &Gauge {
+        &self.room
     }
 
     fn end(&self) -> CancellationToken {
@@ -78,7 +97,13 @@ impl Service for Lone {
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {
         let writer = self.store.existing(channel).await?;
         match channel {
-            Channel::Stream(_) => writer.trim(first).await,
+            Channel::Stream(_) => {
+                // The newest file is never deleted, and those of all streams could keep a small disk full.
+                if self.room.is_short() {
+                    writer.roll().await.ok();
+                }
+                writer.trim(first).await
+            }
             Channel::Topic(_) => writer.erase(first).await,
         }
     }

@@ -28,6 +28,7 @@ mod lone;
 mod packing;
 mod replica;
 mod requests;
+mod room;
 mod segment;
 mod server;
 mod service;

@@ -18,7 +18,7 @@ use super::stale_copy::{Ends, StaleCopyAlarm};
 use super::topics::TopicRequest;
 use super::wire::{self, Action, Connection, Outgoing, Request, within};
 use crate::tuning::TUNING;
-use crate::{LogError, Offset, Stream};
+use crate::{LogError, Offset, Rank, Stream};
 
 pub(super) enum Backend {
     Lone(Arc<Lone>),
@@ -154,7 +154,11 @@ impl Requests {
         if end != at {
             return Err(LogError::unavailable(format!("{channel} ends at {end}, not at {at}")));
         }
-        service.append(channel, records).await?.await.map(drop)
+        let rank = match channel {
+            Channel::Stream(stream) => Rank::usual(*stream),
+            Channel::Topic(_) => Rank::Events,
+        };
+        service.append_as(rank, channel, records).await?.await.map(drop)
     }
 
     /// An error is for the client, if it is still there.
@@ -175,7 +179,7 @@ impl Requests {
                         return Err(LogError::unavailable("this worker may have been evicted"));
                     }
                     let count = records.len() as u64;
-                    let start = service.append(&topic, records).await?.await?;
+                    let start = service.append_as(Rank::Events, &topic, records).await?.await?;
                     outgoing.answer(Ok(start + count)).await?;
                 }
             }
@@ -225,6 +229,14 @@ async fn act(
             let bounds = service.bounds(&channel).await;
             outgoing.answer(bounds.and_then(|bounds| bounds.ok_or_else(|| channel.missing()))).await
         }
+        Action::WatchSpace => {
+            let mut room = service.room().watch();
+            loop {
+                let space = room.borrow_and_update().space();
+                outgoing.answer(Ok(space)).await?;
+                let _ = timeout(TUNING.embedded.heartbeat, room.changed()).await;
+            }
+        }
         Action::Roll => outgoing.answer(service.roll(stream).await).await,
         Action::Trim { first } => outgoing.answer(service.trim(&channel, first).await).await,
     }
@@ -238,7 +250,8 @@ async fn take_appends(
     let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
     let receive = async {
         loop {
-            let outcome = service.append(channel, vec![incoming.receive().await?]).await?;
+            let (rank, record) = incoming.receive().await?;
+            let outcome = service.append_as(rank, channel, vec![record]).await?;
             if unanswered.send(outcome).await.is_err() {
                 return Ok(());
             }

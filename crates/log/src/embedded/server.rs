@@ -84,8 +84,11 @@ impl Server {
             Backend::Replica(replica) => (replica.store().clone(), Some(replica.clone())),
         };
         let (address, folder) = (listener.local_addr()?, store.folder.clone());
-        let requests = Requests { links, backend, alarm, event_retention, filling: ().into() };
         let mut tasks = JoinSet::new();
+        if let Backend::Lone(lone) = &backend {
+            tasks.spawn(lone.clone().watch_room());
+        }
+        let requests = Requests { links, backend, alarm, event_retention, filling: ().into() };
         tasks.spawn(accept(listener, Arc::new(requests)));
         tasks.spawn(async move { match store.topics.close_unused().await {} });
         if let Some(replica) = replica.clone() {

@@ -10,10 +10,11 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+use super::room::Gauge;
 use super::stale_copy::Starts;
 use super::topics::Replicas;
 use super::wire::Bounds;
-use crate::{Digest, LogError, Offset, Stream};
+use crate::{Digest, LogError, Offset, Rank, Stream};
 
 /// A sequence of records: one of the log's own streams, or a topic of events.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +39,8 @@ pub(super) type Appended = BoxFuture<'static, Result<Offset, LogError>>;
 pub(super) trait Service: Send + Sync {
     fn starts(&self) -> &Starts;
 
+    fn room(&self) -> &Gauge;
+
     /// It is cancelled when the run is over.
     fn end(&self) -> CancellationToken;
 
@@ -46,6 +49,19 @@ pub(super) trait Service: Send + Sync {
 
     /// Waits for room, and queues records that are stored together or not at all. Makes a new topic.
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError>;
+
+    /// The same, unless the disks have no room for this rank.
+    async fn append_as(
+        &self,
+        rank: Rank,
+        channel: &Channel,
+        records: Vec<Bytes>,
+    ) -> Result<Appended, LogError> {
+        match self.room().take(rank, records.iter().map(|it| it.len() as u64).sum()) {
+            Ok(()) => self.append(channel, records).await,
+            Err(refusal) => Ok(Box::pin(async { Err(refusal) })),
+        }
+    }
 
     /// Batches of frames, without end.
     fn read(

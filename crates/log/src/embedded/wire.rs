@@ -45,7 +45,7 @@ pub(super) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Action {
-    /// Any number of records follow. Each is answered with its offset, in order.
+    /// Any number of records follow, each with its rank. Each is answered with its offset, in order.
     Append,
     /// Answered with batches of frames, without end.
     Read { from: Offset },
@@ -57,6 +57,8 @@ pub(super) enum Action {
     Roll,
     /// Like `Read`, but control records keep their attachments.
     ReadWhole { from: Offset },
+    /// Answered with the log's [`Space`](crate::Space), without end.
+    WatchSpace,
 }
 
 pub(super) type Bounds = Range<Offset>;

@@ -13,8 +13,8 @@ use futures::{FutureExt, StreamExt};
 use super::notes::{Origin, Part, TopicOrigin};
 use crate::embedded::Filler;
 use crate::{
-    DEFAULT_RETENTION, Log, LogError, Message, Offset, Record, ReplicaStatus, Roll, Start, Stream,
-    TopicRecords, Topics,
+    DEFAULT_RETENTION, Log, LogError, Message, Offset, Rank, Record, ReplicaStatus, Roll, Space,
+    Start, Stream, TopicRecords, Topics,
 };
 
 pub(super) struct Moved {
@@ -86,6 +86,20 @@ impl Log for Moved {
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         let first = self.first(stream);
         self.log.append(stream, record).map(move |offset| Ok(offset? + first)).boxed()
+    }
+
+    fn append_as(
+        &self,
+        rank: Rank,
+        stream: Stream,
+        record: Bytes,
+    ) -> BoxFuture<'static, Result<Offset, LogError>> {
+        let first = self.first(stream);
+        self.log.append_as(rank, stream, record).map(move |offset| Ok(offset? + first)).boxed()
+    }
+
+    fn watch_space(&self) -> BoxStream<'static, Space> {
+        self.log.watch_space()
     }
 
     fn expect_appends(&self, stream: Stream) {

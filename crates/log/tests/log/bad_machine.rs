@@ -165,3 +165,10 @@ async fn a_topic_that_is_not_in_use_has_no_thread_and_no_open_file() {
     assert_eq!(publish(&*topics, "a", &[message(1, 1)]).await, [2]);
     assert_eq!(topics.bounds("b").await.unwrap()[0], 0..1);
 }
+
+#[tokio::test]
+async fn a_lone_log_keeps_the_room_that_a_checkpoint_needs() {
+    let mut machine = Machine::new();
+    machine.set("small-disk", true);
+    crate::replica_room::each_rank_leaves_room_for_the_next(&*machine.restart("1day").await).await;
+}

@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use epochwright_log::{LogError, Message, Stream};
+use epochwright_log::{Log, LogError, Message, Rank, Space, Stream};
+use futures::StreamExt;
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -96,4 +97,45 @@ async fn a_journal_with_more_events_than_there_is_room_to_copy_is_freed() {
     join_all((0..24).map(|_| log.append(Stream::Control, record.clone()))).await;
     sleep(Duration::from_secs(4)).await;
     trim_and_go_on(&replicas).await;
+}
+
+async fn await_space(log: &dyn Log, wanted: Space) {
+    let mut reports = log.watch_space();
+    eventually(&format!("{wanted:?}"), async || reports.next().await == Some(wanted)).await;
+}
+
+/// Fills a log on small disks as a cluster does whose store is down, and then trims it as one does.
+pub(crate) async fn each_rank_leaves_room_for_the_next(log: &dyn Log) {
+    let (shard, record) = (Stream::Shard(0), noise(1 << 19));
+    await_space(log, Space::Enough).await;
+    let mut reports = log.watch_space().skip_while(|it| std::future::ready(*it == Space::Enough));
+    let flood = async || log.append(shard, record.clone()).await.is_ok_and(|offset| offset > 128);
+    tokio::select! {
+        space = reports.next() => assert_eq!(space, Some(Space::Short)),
+        () = eventually("a report", flood) => panic!("more input was taken than fits"),
+    }
+    for stream in [shard, Stream::Control] {
+        let work = async || log.append_as(Rank::Work, stream, record.clone()).await;
+        eventually("an output", async || work().await.is_ok()).await;
+    }
+    let cut = async |rank| log.append_as(rank, Stream::Control, record.clone()).await;
+    let is_refused = async || matches!(cut(Rank::Work).await, Err(LogError::Refused(_)));
+    eventually("a refusal", is_refused).await;
+    for _ in 0..8 {
+        eventually("a checkpoint's cut", async || cut(Rank::Essential).await.is_ok()).await;
+    }
+    await_space(log, Space::Spent).await;
+    for stream in [shard, Stream::Control] {
+        let trim = async || log.trim(stream, log.bounds(stream).await?.end).await;
+        eventually("a trim", async || trim().await.is_ok()).await;
+    }
+    await_space(log, Space::Enough).await;
+    for _ in 0..40 {
+        eventually("input", async || log.append(shard, record.clone()).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn outputs_cannot_take_the_room_that_a_checkpoint_needs() {
+    each_rank_leaves_room_for_the_next(&*on_small_disks().await.client().await).await;
 }

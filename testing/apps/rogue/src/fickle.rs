@@ -75,6 +75,13 @@ impl Fickle {
         self.seen = String::from_iter((0..bytes / 19).map(|n| hasher.hash_one(n).to_string()));
     }
 
+    /// Writes about so many bytes ten times a second, for ever.
+    pub fn keep_filling(&mut self, bytes: usize) {
+        self.fill("/dev/null", bytes);
+        self.balance += 1;
+        self.after(Duration::from_millis(100)).keep_filling(bytes);
+    }
+
     /// Pays a random sum to each, and returns and emits the sums. It does so again `later` times.
     pub fn pay(&mut self, to: Vec<String>, asks: bool, later: u8) -> Result<Vec<(String, i64)>> {
         let mut sums = Vec::new();

@@ -154,7 +154,7 @@ impl Driver {
                 self.control_reader.renew();
                 host.spawn(&self.control_reader, |host| follow_control(host, from, slowly));
             }
-            Effect::Append { view, attempt, record, cut, attachment } => {
+            Effect::Append { view, attempt, record, cut, attachment, .. } => {
                 let before = std::mem::replace(&mut self.last_record, record.clone());
                 if cut.is_none() {
                     check_handover(host, &before, &record);

@@ -16,7 +16,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a cut that is appended again lacks its attachment",
-        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "push_back((epoch, record, attachment))", "push_back((epoch, record, Vec::new()))")],
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "push_back((epoch, is_work, record, attachment))", "push_back((epoch, is_work, record, Vec::new()))")],
     },
     Mutant {
         bug: "nobody reads the attachment of a round's last cut",

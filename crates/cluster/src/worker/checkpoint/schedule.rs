@@ -66,6 +66,8 @@ pub(crate) struct CheckpointSchedule {
     pub(crate) is_wanted_for_change: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
     pub(crate) is_wanted_for_memory: bool,
+    /// The log is nearly full, and its next trim waits only for one more checkpoint.
+    pub(crate) is_wanted_for_trim: bool,
     /// A command's [`Lease`](crate::Lease) asks for checkpoints.
     pub(crate) is_wanted_by_lease: bool,
     /// A planned view needs new standbys. They have the writes only from their subscriptions on, so they
@@ -105,7 +107,10 @@ impl CheckpointSchedule {
         };
         let gap = if self.is_wanted_for_change || self.is_wanted_for_memory {
             gap.min(HANDOVER_GAP)
-        } else if self.is_wanted_by_lease || (self.is_wanted_by_standbys && self.changed) {
+        } else if self.is_wanted_by_lease
+            || self.is_wanted_for_trim
+            || (self.is_wanted_by_standbys && self.changed)
+        {
             gap.min(MAX_LEASE_GAP)
         } else {
             gap

@@ -167,6 +167,20 @@ impl StoreWatch {
         due.map(|(trim_point, _)| trim_point)
     }
 
+    /// Whether worker 0's next trim waits for nothing but a later checkpoint.
+    pub(crate) fn awaits_checkpoint_to_trim(&self, cx: &Context) -> bool {
+        self.next_trim.as_ref().is_none_or(|(next, _)| next.checkpoint.epoch >= cx.history.base())
+    }
+
+    /// When the next trim is due, if that is still to come.
+    pub(crate) fn trim_due(&self, cx: &Context) -> Wake {
+        self.next_trim.as_ref().map(|(_, at)| *at).filter(|at| *at > cx.now.elapsed)
+    }
+
+    pub(crate) fn is_auditing(&self) -> bool {
+        self.auditing.is_some()
+    }
+
     /// Whether the cluster can recover without anything up to the checkpoint at `epoch`. If that is
     /// not known, an audit of the newest checkpoint begins.
     fn has_superseded(&mut self, cx: &mut Context, epoch: Epoch) -> bool {

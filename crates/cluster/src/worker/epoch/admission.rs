@@ -20,6 +20,16 @@ const MAX_DEFERRED: u64 = 500_000;
 /// hang. The store then grows instead, and input waits again only for one that falls behind anew.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// What is left on the log's disks. Only a checkpoint frees them, so they must last until the store takes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogSpace {
+    Enough,
+    /// No call or timer starts. Calls in the log are sent back, since they can be trimmed only once taken.
+    Short,
+    /// Nor does any epoch, unless it takes or announces a checkpoint.
+    Spent,
+}
+
 #[derive(Default)]
 pub(crate) struct Admission {
     /// When the cool-down begins. After a long replay the cool-down and all input are delayed,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::admission::LogSpace;
 use super::clock::Clock;
 use super::load_meter::LoadMeter;
 use super::read_queue::ReadQueue;
@@ -32,6 +33,7 @@ pub(crate) struct Carryover {
     pub(crate) is_cut_off: bool,
     /// Some member said that of itself in the last epoch.
     pub(crate) is_anyone_cut_off: bool,
+    pub(crate) log_space: LogSpace,
 }
 
 impl Carryover {
@@ -43,6 +45,7 @@ impl Carryover {
             draining_until: Duration::ZERO,
             is_cut_off: false,
             is_anyone_cut_off: false,
+            log_space: LogSpace::Enough,
         }
     }
 }

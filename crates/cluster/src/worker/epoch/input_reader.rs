@@ -83,6 +83,11 @@ impl InputReader {
         self.shards.iter().all(Shard::is_empty)
     }
 
+    /// Whether a share would let pieces of outputs be trimmed, even one without calls.
+    pub(crate) fn has_skipped(&self) -> bool {
+        self.shards.iter().any(|shard| shard.has_skipped)
+    }
+
     pub(crate) fn awaits_record(&self) -> bool {
         self.shards.iter().any(Shard::awaits_record)
     }
@@ -107,6 +112,11 @@ impl InputReader {
     pub(crate) fn note_stale(&mut self, cx: &Context) {
         let time = cx.now.elapsed.saturating_sub(cx.settings.overload.hopeless_wait);
         self.shards.iter_mut().for_each(|shard| shard.note_stale(time));
+    }
+
+    /// Has the next shares send back all calls that are waiting now.
+    pub(crate) fn refuse_waiting(&mut self) {
+        self.shards.iter_mut().for_each(Shard::refuse_waiting);
     }
 
     /// Counts the waiting calls for an epoch that takes no input.

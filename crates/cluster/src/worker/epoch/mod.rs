@@ -1,6 +1,6 @@
 //! Running new epochs: their input, their steps, their cuts and their replies.
 
-mod admission;
+pub(super) mod admission;
 pub(super) mod carryover;
 mod clock;
 pub(super) mod confirm;

@@ -16,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, WorkerIndex, Writes};
 
+use super::status::EpochStatus;
 use crate::control::output::{self, Place, Seal};
 use crate::worker::peer_message::Recorded;
 use crate::worker::{Context, Effect, PieceAppend, Wake};
@@ -65,6 +66,7 @@ pub(crate) struct Recorder {
 
 struct Appending {
     epoch: Epoch,
+    is_work: bool,
     /// The encoded output, if a cut has room for it.
     fallback: Option<Bytes>,
     pieces: Vec<Piece>,
@@ -95,14 +97,14 @@ impl Recorder {
         }
     }
 
-    /// `last_total` is the sum of all members' `last_bytes`.
     pub(crate) fn record(
         &mut self,
         cx: &mut Context,
         epoch: Epoch,
         writes: &Writes,
-        last_total: u64,
+        status: &EpochStatus,
     ) {
+        let (last_total, is_work) = (status.output_bytes, status.starts_work);
         let last = std::mem::replace(&mut self.last_bytes, writes.bytes() as u64);
         if writes.bytes() == 0 {
             return self.add_report(cx, epoch, None);
@@ -128,7 +130,7 @@ impl Recorder {
         let piece_bytes = PIECE_BYTES.min(cx.settings.shard_record_bytes);
         let pieces = output::divide(&whole, piece_bytes).into_iter().map(Piece::Unsent).collect();
         let fallback = (encoded.len() <= room).then_some(encoded);
-        self.appending.push_back(Appending { epoch, fallback, pieces, seal });
+        self.appending.push_back(Appending { epoch, is_work, fallback, pieces, seal });
     }
 
     fn can_attach(&self, bytes: usize, share: usize) -> bool {
@@ -203,12 +205,12 @@ impl Recorder {
 
     fn append(&mut self, cx: &mut Context) {
         let (view, shard, began, mut in_flight) = (self.view, self.shard, cx.now.elapsed, 0);
-        for Appending { epoch, pieces, .. } in &mut self.appending {
+        for &mut Appending { epoch, is_work, ref mut pieces, .. } in &mut self.appending {
             for (index, piece) in pieces.iter_mut().enumerate() {
                 if let Piece::Unsent(record) = piece
                     && in_flight < PIECES_IN_FLIGHT
                 {
-                    let append = PieceAppend { shard, view, epoch: *epoch, index, began };
+                    let append = PieceAppend { shard, is_work, view, epoch, index, began };
                     cx.effects.push_back(Effect::AppendPiece { append, record: record.clone() });
                     *piece = Piece::Sent(record.clone());
                 }

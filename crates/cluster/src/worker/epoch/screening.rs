@@ -227,6 +227,7 @@ impl Screening {
                 view: self.screened.view,
                 attempt: u32::MAX,
                 cut: None,
+                is_work: false,
                 record,
                 attachment: Vec::new(),
             });
@@ -288,7 +289,9 @@ impl Screening {
         membership: &mut Membership,
         running_for: Duration,
     ) -> ScreenedInput {
-        if !self.has_input(cx, membership, running_for) {
+        let passes_outputs =
+            matches!(self.stage, Stage::Closed) && membership.input_reader.has_skipped();
+        if !(passes_outputs || self.has_input(cx, membership, running_for)) {
             return ScreenedInput::default();
         }
         let epoch = membership.epoch() + 1;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::worker::{Effect, Event, Identity, Now, Settings, Worker};
+use epochwright_cluster::worker::{LogSpace, Effect, Event, Identity, Now, Settings, Worker};
 use epochwright_cluster::{
     ControlLog, ControlRecord, Drain, Feed, Intent, Member, Preview, ReadBatch, Subscription,
     ViewNumber, next_view, version_hash,
@@ -208,6 +208,20 @@ impl World {
 
     pub(crate) fn lose_held(&mut self) {
         self.delayed.clear();
+    }
+
+    pub(crate) fn report_log_space(&mut self, space: LogSpace) {
+        for name in Vec::from_iter(self.members.keys().cloned()) {
+            self.tell(&name, Event::LogSpace(space));
+        }
+    }
+
+    pub(crate) fn refuse_work(&mut self) {
+        for (name, effect) in std::mem::take(&mut self.delayed) {
+            if let Effect::Append { view, is_work: true, .. } = effect {
+                self.tell(&name, Event::WorkRefused { view });
+            }
+        }
     }
 
     pub(crate) fn fail_appends(&mut self, landing: &[&str]) {

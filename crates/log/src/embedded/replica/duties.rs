@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
@@ -11,6 +12,8 @@ use super::leader::{Leader, not_leading};
 use super::peers::PeerRequest;
 use super::{Raft, Replica};
 use crate::LogError;
+use crate::embedded::room::Room;
+use crate::embedded::topics::Replicas;
 use crate::tuning::TUNING;
 
 impl Replica {
@@ -150,6 +153,29 @@ impl Replica {
                     let _ = self.make_way_for(follower).await;
                 }
             }
+        }
+    }
+
+    /// Tells the leader what two of the disks have space for, and has the journals emptied while that is little.
+    pub(super) async fn watch_room(&self) -> anyhow::Result<Infallible> {
+        let (mut leaders, mut emptied) = (self.leader.subscribe(), 0);
+        loop {
+            let Some(leader) = leaders.wait_for(Option::is_some).await?.clone() else { continue };
+            let ask = async |peer| match self.is_in_sync(peer) {
+                true => self.peers.ask::<Room>(peer, &PeerRequest::Room).await.ok(),
+                false => None,
+            };
+            let others = join_all(self.peers.others().map(ask)).await.into_iter().flatten();
+            let mut rooms = Vec::from_iter(others.chain([Room::of(&self.store().folder).await]));
+            rooms.sort_unstable_by_key(|room| room.free);
+            let room = rooms[rooms.len().saturating_sub(2)];
+            leader.room.set(room);
+            // Each emptying starts a segment, so none follows one that is stuck.
+            if room.is_short() && leader.late_replicas(emptied, Replicas::All).await.len() < 2 {
+                tracing::warn!(free = room.free, "the log's disks are nearly full");
+                emptied = leader.empty_journals().await.unwrap_or(emptied);
+            }
+            sleep(TUNING.embedded.heartbeat).await;
         }
     }
 

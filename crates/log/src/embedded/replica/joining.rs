@@ -18,10 +18,10 @@ use super::guard::{self, Admission, Standing, TooManyLost};
 use super::journal_writer::Change;
 use super::network::Network;
 use super::peers::{PeerRequest, Refusal};
-use super::room::Room;
 use super::seats::{REPLICAS, Seat};
 use super::{Raft, Replica, rebuild};
 use crate::ReplicaState;
+use crate::embedded::room::Room;
 use crate::tuning::TUNING;
 
 pub(super) const TOO_MANY_LOST: &str = "two replicas have lost their data or have another log's, and the third \

@@ -11,7 +11,6 @@ use futures::{FutureExt, StreamExt};
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -19,10 +18,10 @@ use tokio_util::sync::CancellationToken;
 use super::command::{Command, Index, Outcome};
 use super::ledger::Ledger;
 use super::peers::PeerRequest;
-use super::room::Room;
 use super::{REPLICAS, Replica};
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
+use crate::embedded::room::{Gauge, Room};
 use crate::embedded::service::{Appended, Channel, Form, Service};
 use crate::embedded::stale_copy::Starts;
 use crate::embedded::topics::Replicas;
@@ -36,7 +35,7 @@ pub(super) struct Leader {
     starts: Starts,
     pub(super) since: Instant,
     pub(super) deposed: CancellationToken,
-    pub(super) room: Mutex<Room>,
+    pub(super) room: Gauge,
     /// Bounds the bytes that are not committed yet, for the control log and for all else.
     control_room: Arc<Semaphore>,
     bulk_room: Arc<Semaphore>,
@@ -82,7 +81,7 @@ impl Leader {
         let [control_room, bulk_room] =
             [TUNING.max_pending_bytes, TUNING.replica.bulk_window_bytes]
                 .map(|it| Semaphore::new(it).into());
-        let room = Room::of(&replica.store().folder).await.into();
+        let room = Gauge::new(Room::of(&replica.store().folder).await);
         let (since, deposed) = (Instant::now(), CancellationToken::new());
         Ok(Leader { replica, identity, starts, since, deposed, room, control_room, bulk_room })
     }
@@ -183,6 +182,10 @@ impl Service for Leader {
         &self.starts
     }
 
+    fn room(&self) -> &Gauge {
+        &self.room
+    }
+
     fn end(&self) -> CancellationToken {
         self.deposed.clone()
     }
@@ -201,9 +204,6 @@ impl Service for Leader {
     }
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
-        if !self.room.lock().take(channel, records.iter().map(|it| it.len() as u64).sum()) {
-            return Err(LogError::unavailable("its disks are nearly full"));
-        }
         self.submit(Command::Append(channel.clone(), records)).await
     }
 

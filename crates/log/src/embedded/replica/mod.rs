@@ -26,7 +26,6 @@ mod network;
 mod peer_server;
 mod peers;
 mod rebuild;
-mod room;
 mod scrub;
 mod seats;
 mod silence;

@@ -14,9 +14,9 @@ use super::catch_up::{self, Step};
 use super::command::{Entry, Index, Types, weight_of};
 use super::guard::are_different_logs;
 use super::peers::{Hello, PeerRequest, Refusal};
-use super::room::Room;
 use super::{Raft, Replica};
 use crate::LogError;
+use crate::embedded::room::Room;
 use crate::embedded::wire::{self, Connection};
 use crate::tuning::TUNING;
 

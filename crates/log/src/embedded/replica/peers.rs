@@ -68,7 +68,7 @@ pub(super) enum PeerRequest {
     Appends,
     /// The steps of [catching up](super::catch_up) follow.
     Snapshot(Vote, Summary),
-    /// Answered with the [room](super::room) on the disk.
+    /// Answered with the [room](crate::embedded::room) on the disk.
     Room,
     /// Answered with what the peer knows to be [committed](super::commits).
     Seen,

@@ -4,6 +4,7 @@ mod agreement;
 mod bad_calls;
 mod damage;
 mod diagnosis;
+mod full_log;
 mod leaks;
 mod outputs;
 mod poison;

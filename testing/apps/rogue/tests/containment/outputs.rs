@@ -9,7 +9,7 @@ use crate::rig::{Rig, Started, eventually, get};
 const SOURCES: [&str; 7] =
     ["hasher", "clock", "environment", "file", "counter", "process", "address"];
 
-fn fickle(id: &str, key: &str, function: &str, args: Value) -> Value {
+pub(crate) fn fickle(id: &str, key: &str, function: &str, args: Value) -> Value {
     json!({"id": id, "entity": "fickle", "key": key, "function": function, "args": args})
 }
 

@@ -1,0 +1,148 @@
+//! Keeps the last of a disk's space for the records that free it.
+//!
+//! Nothing is trimmed until a cut announces a checkpoint, which may be days away if the store is down. So each
+//! record has a [`Rank`], and must leave a share of the reserve to the higher ranks. The highest is never
+//! refused. The workers [hear](Space) what is left, and at last append only what a checkpoint needs.
+//!
+//! A segment of a replica's journal is freed only once its live records have been copied, so that takes space
+//! first. One segment's copy still fits when all else has stopped.
+
+use std::sync::Arc;
+
+use nix::sys::statvfs::statvfs;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use super::folder::Folder;
+use crate::tuning::TUNING;
+use crate::{LogError, MAX_RECORD_BYTES, Rank, Space};
+
+/// The free space of a disk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Room {
+    pub(super) free: u64,
+    reserve: u64,
+    /// How much more may be appended before the next look. Copies may take the rest meanwhile.
+    budget: u64,
+}
+
+impl Room {
+    const UNKNOWN: Room = Room { free: u64::MAX, reserve: 0, budget: u64::MAX };
+
+    pub(super) async fn of(folder: &Arc<Folder>) -> Room {
+        let folder = folder.clone();
+        spawn_blocking(move || Room::measure(&folder)).await.unwrap_or(Room::UNKNOWN)
+    }
+
+    /// This call blocks.
+    pub(super) fn measure(folder: &Folder) -> Room {
+        let disk = statvfs(folder.root()).ok();
+        disk.filter(|disk| disk.blocks() > 0).map_or(Room::UNKNOWN, |disk| {
+            let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size());
+            let reserve = TUNING.replica.reserve_bytes.min(bytes(disk.blocks()) / 2);
+            let room = Room { free: bytes(disk.blocks_available()), reserve, ..Room::UNKNOWN };
+            if room.is_short() { Room { budget: reserve / 8, ..room } } else { room }
+        })
+    }
+
+    pub(super) fn is_short(self) -> bool {
+        self.free < self.reserve + MAX_RECORD_BYTES as u64
+    }
+
+    /// The size at which the journal starts a new segment.
+    pub(super) fn segment_bytes(self) -> u64 {
+        let tuning = &TUNING.replica;
+        match self.reserve {
+            0 => tuning.segment_bytes,
+            reserve => tuning.segment_bytes * reserve / tuning.reserve_bytes,
+        }
+    }
+
+    /// Fails unless the channels' files may take these bytes of topics and of streams. A checkpoint will
+    /// trim the streams, so a large copy of theirs may not take the space that the checkpoint's cuts need.
+    pub(super) fn check_copy(self, topics: u64, streams: u64) -> Result<(), LogError> {
+        let (bytes, last) = (topics + streams, self.reserve / 16);
+        let floor = if streams > last { self.floor(Rank::Input) + last } else { last.min(bytes) };
+        self.check(floor + bytes)
+    }
+
+    /// The same for records from the leader. The journal must still take the trims that follow them.
+    pub(super) fn check_fetch(self, bytes: u64) -> Result<(), LogError> {
+        self.check(self.reserve / 16 + bytes)
+    }
+
+    fn check(self, needed: u64) -> Result<(), LogError> {
+        (self.free >= needed)
+            .then_some(())
+            .ok_or_else(|| LogError::unavailable("the disk is nearly full"))
+    }
+
+    /// What a record of this rank must leave free.
+    fn floor(self, rank: Rank) -> u64 {
+        let sixteenths = match rank {
+            Rank::Events => 16,
+            Rank::Input => 10,
+            Rank::Work => 8,
+            Rank::Essential => 0,
+        };
+        self.reserve / 16 * sixteenths
+    }
+
+    /// It is short a little before input is refused, since a refusal leaves the record's size free.
+    pub(super) fn space(self) -> Space {
+        if self.free < self.floor(Rank::Work) - self.reserve / 16 {
+            Space::Spent
+        } else if self.free < self.floor(Rank::Input) + self.reserve / 32 {
+            Space::Short
+        } else {
+            Space::Enough
+        }
+    }
+}
+
+/// The room at the last look, less what has been appended since. Its watchers wake when the [`Space`] changes.
+pub(super) struct Gauge(watch::Sender<Room>);
+
+impl Gauge {
+    pub(super) fn new(room: Room) -> Gauge {
+        Gauge(watch::Sender::new(room))
+    }
+
+    pub(super) fn watch(&self) -> watch::Receiver<Room> {
+        self.0.subscribe()
+    }
+
+    pub(super) fn is_short(&self) -> bool {
+        self.0.borrow().is_short()
+    }
+
+    pub(super) fn set(&self, room: Room) {
+        self.change(|old| *old = room);
+    }
+
+    /// Accounts for an append, or refuses it.
+    pub(super) fn take(&self, rank: Rank, bytes: u64) -> Result<(), LogError> {
+        let mut fits = bytes == 0;
+        self.change(|room| {
+            let left = room.free.saturating_sub(bytes);
+            fits |= left >= room.floor(rank) && (room.budget > 0 || rank >= Rank::Work);
+            if fits {
+                (room.free, room.budget) = (left, room.budget.saturating_sub(bytes));
+            }
+        });
+        match (fits, rank) {
+            (true, _) => Ok(()),
+            (false, Rank::Work) => Err(LogError::Refused("the log's disks are nearly full".into())),
+            (false, _) => Err(LogError::unavailable("its disks are nearly full")),
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Room)) {
+        self.0.send_if_modified(|room| {
+            let before = room.space();
+            change(room);
+            room.space() != before
+        });
+    }
+}
