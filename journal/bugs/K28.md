@@ -20,7 +20,7 @@ Emptying it copied all of them before it freed a segment, and copies of control 
 - The journal is now emptied one segment at a time, and what has been emptied is deleted even if the next segment fails.
 - No copy begins unless all of it fits. One with many records of streams must leave 160 MB, since a checkpoint will trim those anyway.
 - Input stops at 160 MB, so that one segment of events still fits. Control records count towards that. Small disks get smaller segments.
-- A follower checks its room before it stores a snapshot's records. That has no test.
+- A follower checks its room before it stores a snapshot's records: `a_snapshot_that_does_not_fit_leaves_room_for_the_trims`.
 
 The tests are `cuts_that_fill_most_of_the_disks_are_not_copied_into_the_rest` and `a_journal_with_more_events_than_there_is_room_to_copy_is_freed`.
 
@@ -47,6 +47,9 @@ That showed one more leak: outputs in a shard were trimmed only after a later ca
 
 The tests are `a_cluster_stops_before_it_has_filled_its_log_and_goes_on_when_the_store_is_back`, `outputs_cannot_take_the_room_that_a_checkpoint_needs`, `a_lone_log_keeps_the_room_that_a_checkpoint_needs`,
 and the transcripts `trimming_a_full_log`, `refused_epoch` and `trimming_outputs_without_input`. The simulator's log has no limit.
+
+**A follower could not catch up.** That review also killed a follower during an outage, with 644 MB of journal on a disk of 1 GiB. The leader's snapshot did not fit beside that journal, which was freed only afterwards, and nothing was logged.
+A follower now takes the snapshot's trims first, since they are committed, and empties its journal while it copies. It warns if a copy fails. The test is `a_follower_whose_old_journal_leaves_no_room_for_a_snapshot_catches_up`.
 
 **Cost.** The last 320 MB of a disk hold no events, and take at most 40 MB of input a second. The last 200 MB hold no input. Reads wait for the store too once under 140 MB are left.
 Each worker has one more connection to the log, and the protocol is 8.

@@ -139,3 +139,51 @@ pub(crate) async fn each_rank_leaves_room_for_the_next(log: &dyn Log) {
 async fn outputs_cannot_take_the_room_that_a_checkpoint_needs() {
     each_rank_leaves_room_for_the_next(&*on_small_disks().await.client().await).await;
 }
+
+async fn publish_mebibytes(log: &dyn Log, count: usize) {
+    let (topics, event) = (log.topics(), [Message { value: noise(1 << 20), ..message(0, 1) }]);
+    for _ in 0..count {
+        publish(&*topics, "a", &event).await;
+    }
+    eventually("a snapshot", async || topics.await_erasure("a").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_follower_whose_old_journal_leaves_no_room_for_a_snapshot_catches_up() {
+    let mut replicas = on_small_disks().await;
+    for _ in 0..42 {
+        append(&replicas, Stream::Control, noise(1 << 20)).await;
+    }
+    let (log, [leader, _, follower]) = (replicas.client().await, replicas.await_health().await);
+    let entries = async |number: usize| replicas.client().await.replicas()[number].entries;
+    eventually("its journal", async || entries(follower).await >= entries(leader).await).await;
+    replicas.kill(follower).await;
+    let trim = async || log.trim(Stream::Control, log.bounds(Stream::Control).await?.end).await;
+    eventually("a trim", async || trim().await.is_ok()).await;
+    publish_mebibytes(&*log, 22).await;
+    replicas.run(follower);
+    replicas.kill(leader).await;
+    append(&replicas, Stream::Control, "a later record").await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_does_not_fit_leaves_room_for_the_trims() {
+    let mut replicas = Replicas::start().await;
+    let [leader, _, follower] = replicas.await_health().await;
+    replicas.kill(follower).await;
+    let log = replicas.client().await;
+    publish_mebibytes(&*log, 70).await;
+    replicas.set(follower, "small-disk", true);
+    replicas.run(follower);
+    let copied = || {
+        let files = fs::read_dir(replicas.folder(follower).join("topics/a")).into_iter().flatten();
+        files.flatten().flat_map(|it| it.metadata()).map(|it| it.len()).sum::<u64>() >> 20
+    };
+    eventually("most of the copy", async || copied() >= 58).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(copied() < 62, "the copy has taken {} of 64 MiB", copied());
+    eventually("a trim", async || log.topics().trim("a", &[70]).await.is_ok()).await;
+    publish_mebibytes(&*log, 1).await;
+    replicas.kill(leader).await;
+    append(&replicas, Stream::Control, "a later record").await;
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::worker::{LogSpace, Effect, Event, Identity, Now, Settings, Worker};
+use epochwright_cluster::worker::{Effect, Event, Identity, LogSpace, Now, Settings, Worker};
 use epochwright_cluster::{
     ControlLog, ControlRecord, Drain, Feed, Intent, Member, Preview, ReadBatch, Subscription,
     ViewNumber, next_view, version_hash,

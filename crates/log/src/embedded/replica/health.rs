@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::LogError;
@@ -13,6 +14,8 @@ pub(super) struct Health {
     pub(super) stopping: CancellationToken,
     pub(super) damaged: CancellationToken,
     is_failing: AtomicBool,
+    /// Why the last copy from the leader has failed.
+    fetch_failure: Mutex<Option<LogError>>,
 }
 
 impl Health {
@@ -35,6 +38,13 @@ impl Health {
             (false, Some(error)) => tracing::error!(%error, "cannot write to the disk"),
             (true, None) => tracing::info!("the disk accepts writes again"),
             _ => {}
+        }
+    }
+
+    pub(super) fn note_fetch(&self, error: Option<&LogError>) {
+        let last = std::mem::replace(&mut *self.fetch_failure.lock(), error.cloned());
+        if let Some(error) = error.filter(|it| last.as_ref() != Some(it)) {
+            tracing::warn!(%error, "cannot copy the log from the leader; trying again");
         }
     }
 

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use openraft::EntryPayload;
 use openraft::type_config::alias::StoredMembershipOf;
+use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -122,6 +122,15 @@ impl Ledger {
             Command::Erase => self.erase_before = index,
         }
         Ok(index)
+    }
+
+    /// Takes the trims of a snapshot that is on its way, and has the journal emptied to make room for it.
+    pub(super) fn make_way_for(&mut self, snapshot: &Summary) {
+        for (channel, Extent { bounds, .. }) in &mut self.channels {
+            let first = snapshot.channels.get(channel).map_or(0, |kept| kept.start);
+            bounds.start = first.clamp(bounds.start, bounds.end);
+        }
+        self.erase_before = self.head.applied.next_index();
     }
 
     pub(super) fn run(&self) -> Option<Run> {

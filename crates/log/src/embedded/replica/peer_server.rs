@@ -82,9 +82,11 @@ impl Replica {
                 PeerRequest::Appends => return take_appends(self.clone(), raft?, connection).await,
                 PeerRequest::Snapshot(vote, mut summary) => {
                     let raft = raft?;
+                    self.archive.ledger.lock().make_way_for(&summary);
                     let fetched =
-                        catch_up::fetch(&self.archive.store, &mut summary, &mut connection);
-                    fetched.await.map_err(|error| self.health.absorb(error))?;
+                        catch_up::fetch(&self.archive.store, &mut summary, &mut connection).await;
+                    self.health.note_fetch(fetched.as_ref().err());
+                    fetched.map_err(|error| self.health.absorb(error))?;
                     let answer = raft.install_full_snapshot(vote, snapshot_of(summary)).await;
                     connection
                         .1
