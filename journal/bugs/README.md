@@ -138,7 +138,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W85](W85.md) | A client's `OrderedDict` arrived sorted by key | fixed |
 | [W83](W83.md) | A stuck action from a backup was called refused | fixed |
 | [W84](W84.md) | An old confirmation vouched for a clock that had jumped since | fixed |
-| [W86](W86.md) | A purged event was served from its repeat | partly fixed |
+| [W86](W86.md) | A purged event was served from its repeat | fixed |
 | [W87](W87.md) | A second purge left the keys of a dropped type | fixed |
 | [W88](W88.md) | `upgrade --check` passed on an old checkpoint | fixed |
 | [W89](W89.md) | `import` called a committed row malformed, and ran it again once it was fixed | fixed |

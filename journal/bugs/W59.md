@@ -14,8 +14,16 @@
 
 **Test.** `purged_events_are_not_served_although_a_late_append_repeats_them` in the gateway, and `a_worker_that_has_missed_trimmed_control_records_publishes_nothing` in the log.
 
-**Cost.** The protocol is 7. `purge --events` waits for one more epoch, and fails while the log does not take the topic's events.
+**A purge could still succeed while such bytes remained,** since the log stored a repeat that came during the purge, and a woken worker's last cut and outputs.
 
-**Still open.** On Kafka the repeat's bytes are stored until they expire, and Kafka's own consumers see it. The embedded log stores one that arrives during the purge. `/v1/topics` counts a skipped repeat.
-A woken worker can also append one last cut and its outputs. No node accepts them, but their bytes stay until the next purge. A record keeps the fences of eight purges.
-`a_repeat_of_a_purged_event_is_not_counted` is expected to fail. The other cases have no test.
+- The embedded log's fence now covers a worker's cuts and outputs too.
+- `purge` first waits for the trim that closes that fence, and only then has the streams start new files.
+- At its end it reads the topic behind its fences. It fails if a hidden repeat has no copy among the kept events, and so does every later run, until a cursor covers the repeat.
+- A ninth purge dropped the oldest fence, so its repeats were served again. A fence now goes only once it hides nothing.
+
+The test is `a_purge_fails_for_as_long_as_a_late_repeat_of_a_dropped_event_is_stored`.
+
+**Cost.** The protocol is 8. `purge --events` waits for one more epoch, and fails while the log does not take the topic's events. Just after a change of view, a purge waits for one more trim, about 4 s.
+
+**Still open.** Kafka stores what a frozen worker sends after a purge has finished, until the next purge or until it expires. No gateway serves it, but Kafka's own consumers see the events.
+Only transactions would fence that producer, and their markers take offsets, which the log needs without gaps. `kafka_refuses_a_worker_that_has_missed_trimmed_control_records` is expected to fail.

@@ -15,6 +15,8 @@ Two other ways were weighed. An earlier fence would lose events, since first cop
 
 **Cost.** Unless the cursor is at the topic's end, `purge` reads the whole topic, and the dropped part up to twice. A full log is freed 5 s later.
 
-**Still open.** A full log takes waiting events only after the drop. If one of those repeats a dropped event, `purge` fails afterwards and asks for a later cursor. A second run with the same cursor no longer notices. This case was found by reading, and has not been reproduced.
-To close it, the first step should drop only the events that are older than its fence, and the rest should wait for a second search.
-The search ends at a damaged record, so that a purge can still drop one. Retention counts each copy's age by itself.
+**On a full log,** waiting events are taken only after a drop. If one of those repeated a dropped event, `purge` failed afterwards, and a second run with the same cursor did not notice.
+The first step now drops only the events that are older than its fence, and the rest waits for a second search. A repeat of the former is hidden, and [fails every purge](W59.md) until it is dropped.
+This case was found by reading, and has no test of its own.
+
+**Limits.** The search ends at a damaged record, so that a purge can still drop one. Retention counts each copy's age by itself.

@@ -110,12 +110,14 @@ pub trait Log: Send + Sync {
     fn append(&self, stream: Stream, record: Bytes)
     -> BoxFuture<'static, Result<Offset, LogError>>;
 
-    /// The same for a record whose rank is not the [usual one](Rank::usual) of its stream.
+    /// The same for a worker, whose records need not have the [usual rank](Rank::usual). They are
+    /// [fenced](Topics::publish_fenced) as its events are.
     fn append_as(
         &self,
         _rank: Rank,
         stream: Stream,
         record: Bytes,
+        _read: Offset,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         self.append(stream, record)
     }

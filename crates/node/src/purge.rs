@@ -5,8 +5,8 @@
 //!
 //! - It asks the workers to rewrite every segment that may hold what was dead at that checkpoint, and
 //!   reads their manifests until they have. Then it watches the replaced objects leave the store.
-//! - It has each stream of the log start a new file, and waits until the workers have trimmed the
-//!   stream into that file.
+//! - It waits until the checkpoint's view is trimmed, after which the log refuses the workers of earlier ones.
+//!   Then it has each stream start a new file, and waits until the workers have trimmed the stream into that file.
 //!
 //! The workers skip a damaged object and go on, so they could never finish. Whenever they make no progress,
 //! the command therefore reads what they have left, and fails if it meets damage.
@@ -20,11 +20,12 @@ use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
-use epochwright_cluster::{Checkpoint, Purpose};
+use epochwright_cluster::{Checkpoint, ControlRecord, Purpose, ViewNumber};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Leftovers, Request};
 use epochwright_gateway::cursor_offsets;
-use epochwright_log::{Offset, Stream};
+use epochwright_log::{Log, LogError, Offset, Stream};
 use epochwright_snapshot::{Error, ReplacedObjects, Snapshots, remove_old_versions};
+use futures::StreamExt;
 use futures::future::{FutureExt, try_join_all, try_join3};
 use tokio::time::{sleep, timeout};
 
@@ -70,14 +71,20 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
             checkpoint.epoch
         );
         lease.change(Purpose::Purge(checkpoint.epoch)).await?;
-        let (store, log) =
-            (purge_store(cluster, &snapshots, checkpoint.epoch), purge_log(cluster, &lease));
+        let (store, log) = (
+            purge_store(cluster, &snapshots, checkpoint.epoch),
+            purge_log(cluster, &lease, checkpoint.view.number),
+        );
         // Bytes that have to stay in the log are no reason to leave the rest undone.
         let events = try_join_all(topics.iter().map(|topic| erase_events(cluster, topic))).map(Ok);
         let purged = cluster.reporting_stalls(try_join3(store, log.map(Ok), events)).await;
         lease.release().await;
         let ((), log, events) = purged?;
         log.and(events)?;
+        for topic in topics {
+            let checked = through_outage(|| cluster.topic(topic).refuse_late_repeats()).await;
+            checked.with_context(|| format!("cannot erase the dropped events of `{topic}`"))?;
+        }
         erased.context("cannot erase the data that upgrades have left; run `purge` again")?;
         expired?;
         swept.context("cannot tell that no index holds deleted data; run `purge` again")?;
@@ -225,8 +232,12 @@ impl StoreWatch<'_> {
     }
 }
 
-async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
+async fn purge_log(cluster: &Cluster, lease: &HeldLease, view: ViewNumber) -> anyhow::Result<()> {
     let log = &*cluster.log;
+    let marker = lease.repeat().await?;
+    while !until_available(|| has_trimmed_view(log, view, marker)).await? {
+        sleep(TUNING.remote.retry_pause).await;
+    }
     let streams = Vec::from_iter((0..log.shards()).map(Stream::Shard).chain([Stream::Control]));
     let rolls =
         try_join_all(streams.iter().map(|stream| through_outage(|| log.roll(*stream)))).await?;
@@ -253,6 +264,18 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
     confirmed.context("the log is not purged; run `purge` again once all its replicas work")?;
     eprintln!("Log: done.");
     Ok(())
+}
+
+/// Whether the control log starts after the record of `view`, which is before `marker`.
+async fn has_trimmed_view(
+    log: &dyn Log,
+    view: ViewNumber,
+    marker: Offset,
+) -> Result<bool, LogError> {
+    let start = log.bounds(Stream::Control).await?.start;
+    let first = log.read(Stream::Control, start).next().await.and_then(Result::ok);
+    let first = first.and_then(|it| ControlRecord::decode(&it.bytes).ok());
+    Ok(start > marker || matches!(first, Some(ControlRecord::Cut(cut)) if cut.view >= view))
 }
 
 /// The cluster does not know its consumers, so the operator says which events have been delivered.

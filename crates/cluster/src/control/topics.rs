@@ -24,8 +24,7 @@ use crate::tuning::TUNING;
 const AGE_NOTES: usize = 4096;
 /// The fewest and the most that one topic gets. With 72, a day's retention is 20 minutes late.
 const AGE_NOTES_OF_A_TOPIC: [usize; 2] = [2, 72];
-/// A topic keeps the fences of this many purges. An older one matters only for repeats that arrived
-/// before the next, and that none of the later purges has dropped.
+/// A topic has at most this many fences. A purge removes those that hide nothing.
 const FENCES: usize = 8;
 /// The most that events age from one cut to the next. It is over twice the gap between idle epochs.
 const MAX_AGING_MICROS: u64 = 1_000_000;
@@ -203,11 +202,29 @@ impl TopicRecord {
 
     /// Notes that every event from before `epoch` is before these `ends`. A late append may still
     /// repeat one, which must not bring it back once it has been purged.
-    pub fn fence(&mut self, epoch: Epoch, ends: Vec<u64>) {
+    ///
+    /// It takes the place of the earlier fences for whose epochs `hides_nothing` holds. Returns false if
+    /// too many others remain.
+    pub fn fence(
+        &mut self,
+        epoch: Epoch,
+        ends: Vec<u64>,
+        hides_nothing: impl Fn(Epoch) -> bool,
+    ) -> bool {
         if self.fences.last().is_none_or(|(newest, _)| *newest < epoch) {
+            self.fences.retain(|(earlier, _)| !hides_nothing(*earlier));
             self.fences.push((epoch, ends));
-            self.fences.drain(..self.fences.len().saturating_sub(FENCES));
         }
+        self.fences.len() <= FENCES
+    }
+
+    /// No event before these ends is hidden.
+    pub fn oldest_fence(&self) -> &[u64] {
+        self.fences.first().map_or(&[], |(_, ends)| ends)
+    }
+
+    pub fn fence_epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.fences.iter().map(|(epoch, _)| *epoch)
     }
 
     /// An event at this offset is a late repeat if it is from before the returned epoch.

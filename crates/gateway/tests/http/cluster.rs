@@ -192,7 +192,7 @@ impl State {
     /// As a purge does, once the topic has all events from before `epoch`.
     pub(crate) fn fence_events(&mut self, epoch: u64) {
         let mut record = self.decided.topics().get("tickets").unwrap().clone();
-        record.fence(epoch, vec![self.events.len() as Offset]);
+        record.fence(epoch, vec![self.events.len() as Offset], |_| false);
         self.topic_changes = vec![self.decided.topics().change("tickets", Some(record))];
     }
 

@@ -20,6 +20,8 @@ use crate::{LogError, MAX_RECORD_BYTES, Offset, Rank, Stream};
 
 struct Waiter {
     rank: Rank,
+    /// How far the caller has read the control log.
+    read: Offset,
     deadline: Instant,
     outcome: oneshot::Sender<Result<Offset, LogError>>,
     _permit: OwnedSemaphorePermit,
@@ -50,6 +52,7 @@ impl Appender {
         &self,
         rank: Rank,
         record: Bytes,
+        read: Offset,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
         let (outcome, receiver) = oneshot::channel();
@@ -61,6 +64,7 @@ impl Appender {
             Ok(permits) => {
                 let waiter = Waiter {
                     rank,
+                    read,
                     deadline: Instant::now() + TUNING.timeout,
                     outcome,
                     _permit: permits,
@@ -119,9 +123,9 @@ async fn pipeline(
     let send = async move {
         let mut next = Some(first);
         while let Some((record, waiter)) = next {
-            let rank = waiter.rank;
+            let Waiter { rank, read, .. } = waiter;
             let _ = sent.send(waiter);
-            outgoing.send(&(rank, pack(record))).await?;
+            outgoing.send(&(rank, read, pack(record))).await?;
             next = queue.recv().await;
         }
         Ok(())

@@ -84,7 +84,7 @@ impl Log for Client {
         stream: Stream,
         record: Bytes,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        self.append_as(Rank::usual(stream), stream, record)
+        self.append_as(Rank::usual(stream), stream, record, Offset::MAX)
     }
 
     fn append_as(
@@ -92,8 +92,9 @@ impl Log for Client {
         rank: Rank,
         stream: Stream,
         record: Bytes,
+        read: Offset,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        self.appenders[&stream].append(rank, record)
+        self.appenders[&stream].append(rank, record, read)
     }
 
     fn watch_space(&self) -> BoxStream<'static, Space> {

@@ -158,7 +158,7 @@ impl Requests {
             Channel::Stream(stream) => Rank::usual(*stream),
             Channel::Topic(_) => Rank::Events,
         };
-        service.append_as(rank, channel, records).await?.await.map(drop)
+        service.append_as(rank, channel, records, Offset::MAX).await?.await.map(drop)
     }
 
     /// An error is for the client, if it is still there.
@@ -175,11 +175,9 @@ impl Requests {
                 loop {
                     let read: Offset = incoming.receive().await?;
                     let records: Vec<_> = incoming.receive().await?;
-                    if read < service.control_start()? {
-                        return Err(LogError::unavailable("this worker may have been evicted"));
-                    }
                     let count = records.len() as u64;
-                    let start = service.append_as(Rank::Events, &topic, records).await?.await?;
+                    let start =
+                        service.append_as(Rank::Events, &topic, records, read).await?.await?;
                     outgoing.answer(Ok(start + count)).await?;
                 }
             }
@@ -250,8 +248,8 @@ async fn take_appends(
     let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
     let receive = async {
         loop {
-            let (rank, record) = incoming.receive().await?;
-            let outcome = service.append_as(rank, channel, vec![record]).await?;
+            let (rank, read, record) = incoming.receive().await?;
+            let outcome = service.append_as(rank, channel, vec![record], read).await?;
             if unanswered.send(outcome).await.is_err() {
                 return Ok(());
             }

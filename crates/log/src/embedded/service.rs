@@ -50,14 +50,20 @@ pub(super) trait Service: Send + Sync {
     /// Waits for room, and queues records that are stored together or not at all. Makes a new topic.
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError>;
 
-    /// The same, unless the disks have no room for this rank.
+    /// The same, unless the disks have no room for this rank, or the control log has been trimmed beyond
+    /// what the sender has `read`.
     async fn append_as(
         &self,
         rank: Rank,
         channel: &Channel,
         records: Vec<Bytes>,
+        read: Offset,
     ) -> Result<Appended, LogError> {
-        match self.room().take(rank, records.iter().map(|it| it.len() as u64).sum()) {
+        let admitted = match read < self.control_start()? {
+            true => Err(LogError::unavailable("this worker may have been evicted")),
+            false => self.room().take(rank, records.iter().map(|it| it.len() as u64).sum()),
+        };
+        match admitted {
             Ok(()) => self.append(channel, records).await,
             Err(refusal) => Ok(Box::pin(async { Err(refusal) })),
         }

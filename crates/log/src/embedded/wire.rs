@@ -45,7 +45,8 @@ pub(super) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Action {
-    /// Any number of records follow, each with its rank. Each is answered with its offset, in order.
+    /// Any number of records follow, each with its rank and how far its sender has read the control log.
+    /// Each is answered with its offset, in order.
     Append,
     /// Answered with batches of frames, without end.
     Read { from: Offset },

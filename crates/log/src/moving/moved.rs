@@ -93,9 +93,14 @@ impl Log for Moved {
         rank: Rank,
         stream: Stream,
         record: Bytes,
+        read: Offset,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         let first = self.first(stream);
-        self.log.append_as(rank, stream, record).map(move |offset| Ok(offset? + first)).boxed()
+        let read = read.saturating_sub(self.first(Stream::Control));
+        self.log
+            .append_as(rank, stream, record, read)
+            .map(move |offset| Ok(offset? + first))
+            .boxed()
     }
 
     fn watch_space(&self) -> BoxStream<'static, Space> {

@@ -1,7 +1,7 @@
 //! What a purge relies on in the embedded log.
 
 use epochwright_log::embedded::Server;
-use epochwright_log::{Stream, connect};
+use epochwright_log::{Rank, Stream, connect};
 
 use crate::bad_machine::eventually;
 use crate::conformance::numbered;
@@ -23,7 +23,32 @@ async fn a_worker_that_has_missed_trimmed_control_records_publishes_nothing() {
         let before = topics.bounds("a").await.unwrap();
         assert!(!publishes(0).await && !publishes(0).await);
         assert_eq!(topics.bounds("a").await.unwrap(), before);
+        for stream in [Stream::Control, Stream::Shard(0)] {
+            let appends =
+                async |read| log.append_as(Rank::Work, stream, numbered(1), read).await.is_ok();
+            let before = log.bounds(stream).await.unwrap();
+            assert!(!appends(0).await && !appends(0).await);
+            assert_eq!(log.bounds(stream).await.unwrap(), before);
+            eventually("a later output", async || appends(1).await).await;
+        }
         eventually("a later event", async || publishes(1).await).await;
+    }
+}
+
+/// A known issue: see journal/bugs/W59.md.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+#[should_panic(expected = "the late event was stored")]
+async fn kafka_refuses_a_worker_that_has_missed_trimmed_control_records() {
+    let cluster = crate::kafka_cluster::KafkaCluster::start_steady().await;
+    let log = connect(&cluster.address("test")).await.unwrap();
+    let publishes =
+        async |read| log.topics().publish_fenced("a", &[message(0, 1)], read).await.is_ok();
+    eventually("a cut", async || log.append(Stream::Control, numbered(0)).await.is_ok()).await;
+    eventually("a trim", async || log.trim(Stream::Control, 1).await.is_ok()).await;
+    for _ in 0..3 {
+        eventually("an event", async || publishes(1).await).await;
+        assert!(!publishes(0).await, "the late event was stored");
     }
 }
 

@@ -115,10 +115,10 @@ pub(crate) async fn each_rank_leaves_room_for_the_next(log: &dyn Log) {
         () = eventually("a report", flood) => panic!("more input was taken than fits"),
     }
     for stream in [shard, Stream::Control] {
-        let work = async || log.append_as(Rank::Work, stream, record.clone()).await;
+        let work = async || log.append_as(Rank::Work, stream, record.clone(), u64::MAX).await;
         eventually("an output", async || work().await.is_ok()).await;
     }
-    let cut = async |rank| log.append_as(rank, Stream::Control, record.clone()).await;
+    let cut = async |rank| log.append_as(rank, Stream::Control, record.clone(), u64::MAX).await;
     let is_refused = async || matches!(cut(Rank::Work).await, Err(LogError::Refused(_)));
     eventually("a refusal", is_refused).await;
     for _ in 0..8 {

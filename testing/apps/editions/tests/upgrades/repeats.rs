@@ -39,36 +39,62 @@ fn a_restore_can_be_run_again_until_a_node_has_used_its_log() {
     assert!(eventually("a view in the log", || restore("1").err()).contains("never used"));
 }
 
-#[test]
-fn a_purge_refuses_a_cursor_between_two_copies_of_an_event() {
-    let (rig, runtime) = (Rig::start(), tokio::runtime::Runtime::new().unwrap());
+/// Publishes as a worker would, in epoch 1.
+fn publish(rig: &Rig, numbers: &[u32]) {
     let address = rig.process("worker-0").option("--log").unwrap().parse().unwrap();
-    let messages = [0, 1, 2, 1, 3].map(|n| {
+    let messages = Vec::from_iter(numbers.iter().map(|n| {
         let event = format!(
             r#"{{"position":[1,{n}],"index":0,"entity":"counter","key":"{n}","value":{n}}}"#
         );
         Message { group: 0, key: "counter".into(), value: event.into() }
-    });
-    runtime.block_on(async {
+    }));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
         let log = epochwright_log::connect_over(&Default::default(), &address).await.unwrap();
         log.topics().publish("notes", &messages).await.unwrap();
     });
-    let url = format!("{}/v1/events/notes?follow=false", rig.cluster.manifest().gateways[0]);
-    let events = || -> Vec<Value> {
-        let read =
-            || http_client(Duration::from_secs(60)).get(&url).send()?.error_for_status()?.text();
-        eventually("the events", || read().ok()).lines().map(|it| it.parse().unwrap()).collect()
-    };
-    let before = events();
-    let purge = |last: usize| {
-        let option = format!("notes={}", before[last]["cursor"].as_str().unwrap());
-        rig.run("first", &["purge", "--events", &option])
-    };
+}
+
+fn get(rig: &Rig, path: &str) -> Vec<Value> {
+    let url = format!("{}{path}", rig.cluster.manifest().gateways[0]);
+    let read = || http_client(Duration::from_secs(60)).get(&url).send()?.error_for_status()?.text();
+    eventually("an answer", || read().ok()).lines().map(|it| it.parse().unwrap()).collect()
+}
+
+fn events(rig: &Rig) -> Vec<Value> {
+    get(rig, "/v1/events/notes?follow=false")
+}
+
+fn purge(rig: &Rig, cursor: &Value) -> Result<String, String> {
+    rig.run("first", &["purge", "--events", &format!("notes={}", cursor.as_str().unwrap())])
+}
+
+#[test]
+fn a_purge_refuses_a_cursor_between_two_copies_of_an_event() {
+    let rig = &Rig::start();
+    publish(rig, &[0, 1, 2, 1, 3]);
+    let before = events(rig);
+    let purge = |last: usize| purge(rig, &before[last]["cursor"]);
     purge(0).unwrap();
     for last in [1, 2] {
         assert!(purge(last).unwrap_err().contains("repeated after the cursor"));
-        assert_eq!(events(), before[1..]);
+        assert_eq!(events(rig), before[1..]);
     }
     purge(3).unwrap();
-    assert_eq!(events(), before[4..]);
+    assert_eq!(events(rig), before[4..]);
+}
+
+#[test]
+fn a_purge_fails_for_as_long_as_a_late_repeat_of_a_dropped_event_is_stored() {
+    let rig = &Rig::start();
+    publish(rig, &[0, 1]);
+    let before = events(rig);
+    purge(rig, &before[0]["cursor"]).unwrap();
+    publish(rig, &[1]);
+    purge(rig, &before[0]["cursor"]).expect("that event is kept anyway");
+    publish(rig, &[0]);
+    for _ in 0..2 {
+        assert!(purge(rig, &before[0]["cursor"]).unwrap_err().contains("their bytes stay"));
+        assert_eq!(events(rig), before[1..]);
+    }
+    purge(rig, &get(rig, "/v1/topics/notes")[0]["end"]).unwrap();
 }
