@@ -242,6 +242,8 @@ pub(crate) struct EventsTuning {
     pub(crate) max_readers: usize,
     /// Reading a cursor's marks takes one too, for a moment. Further requests wait their turn.
     pub(crate) max_mark_readers: usize,
+    /// A count of a topic's events reads this much, and takes each later record for an event.
+    pub(crate) counted_bytes: usize,
     /// How often a quiet stream gets a space. Only a write shows that its client has gone, and the
     /// connection must be written to within the idle timeout.
     pub(crate) slow_heartbeat: Duration,
@@ -271,6 +273,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     events: EventsTuning {
         max_readers: 512,
         max_mark_readers: 32,
+        counted_bytes: 4 << 20,
         slow_heartbeat: Duration::from_secs(20),
         fast_heartbeat: Duration::from_millis(500),
         check_interval: Duration::from_secs(1),

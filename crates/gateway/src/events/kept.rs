@@ -3,14 +3,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochwright_cluster::ControlLog;
-use epochwright_log::{LogError, Offset, Topics, is_filler, records_at};
+use epochwright_cluster::{ControlLog, TopicRecord};
+use epochwright_log::{LogError, Offset, Record, Topics, records_at};
+use futures::StreamExt;
 use hyper::StatusCode;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 use super::UNAVAILABLE;
 use super::cursor::{Cursor, Mark};
+use super::reader::epoch_of;
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
 
@@ -25,6 +27,7 @@ pub(super) struct Kept {
     pub(super) bounds: Vec<Range<Offset>>,
     /// For each partition, the mark of the record before its start, if that is known.
     last_dropped: Vec<Option<Mark>>,
+    record: TopicRecord,
 }
 
 impl Shown {
@@ -52,8 +55,9 @@ impl Shown {
         let Self { incarnation, mut bounds } = self;
         let mut last_dropped = vec![None; bounds.len()];
         let record = control.borrow().topics().get(topic).cloned();
-        let starts = match record.filter(|it| Some(it.incarnation) == incarnation) {
-            Some(record) => record.starts,
+        let record = record.filter(|it| Some(it.incarnation) == incarnation);
+        let starts = match &record {
+            Some(record) => record.starts.clone(),
             None => topics.first_starts(topic, &bounds).await?,
         };
         for ((kept, mark), (start, digest)) in bounds.iter_mut().zip(&mut last_dropped).zip(starts)
@@ -62,7 +66,7 @@ impl Shown {
                 (*kept, *mark) = (start..kept.end.max(start), digest.map(Mark::from_digest));
             }
         }
-        Ok(Kept { incarnation, bounds, last_dropped })
+        Ok(Kept { incarnation, bounds, last_dropped, record: record.unwrap_or_default() })
     }
 }
 
@@ -117,30 +121,47 @@ impl Kept {
         let partitions = 0..self.bounds.len();
         cursor.next.resize(partitions.end, 0);
         cursor.marks.resize(partitions.end, None);
-        // Fillers follow the last dropped event.
-        let mut may_be_filler = Vec::from_iter(self.bounds.iter().map(|kept| kept.start > 0));
         let unread = |cursor: &Cursor, at: usize| cursor.next[at]..self.bounds[at].end;
-        while may_be_filler.contains(&true) {
-            let next = |at| unread(cursor, at).next().filter(|_| may_be_filler[at]);
-            let nexts = self.read(topics, topic, partitions.clone().map(next).collect()).await?;
-            for (at, next) in nexts.into_iter().enumerate() {
-                may_be_filler[at] = next.as_deref().is_some_and(is_filler);
-                if may_be_filler[at] {
-                    cursor.next[at] += 1;
-                    cursor.marks[at] = next.as_deref().map(Mark::of);
-                }
-            }
+        let mut events = 0;
+        // Only a drop leaves records that are no events.
+        if self.bounds.iter().any(|kept| kept.start > 0) && cursor.distance_to(&self.ends()) > 0 {
+            events = in_turn(self.count_first(topics, topic, cursor)).await?;
         }
         let lasts = partitions.map(|at| unread(cursor, at).next_back()).collect();
-        let mut events = cursor.distance_to(&self.ends());
+        events += cursor.distance_to(&self.ends());
         for (at, last) in self.read(topics, topic, lasts).await?.into_iter().enumerate() {
             if !unread(cursor, at).is_empty() {
                 cursor.marks[at] = last.as_deref().map(Mark::of);
-                // Events may have come while it was being added.
-                events -= u64::from(last.as_deref().is_some_and(is_filler));
             }
         }
         cursor.next = self.ends();
+        Ok(events)
+    }
+
+    /// Moves the cursor over the next records, and returns how many of them a reader would get. Fillers and
+    /// hidden repeats come soon after a drop, so it need not read far.
+    async fn count_first(
+        &self,
+        topics: &dyn Topics,
+        topic: &str,
+        cursor: &mut Cursor,
+    ) -> Result<u64, LogError> {
+        let (ends, mut batches) = (self.ends(), topics.peek(topic, &cursor.next));
+        let (mut events, mut read) = (0, 0);
+        while cursor.distance_to(&ends) > 0 && read < TUNING.events.counted_bytes {
+            let records = match batches.next().await {
+                None | Some(Err(LogError::Corrupt(_))) => break,
+                Some(records) => records?,
+            };
+            for (at, Record { offset, bytes }) in records {
+                read += bytes.len();
+                if offset < ends[at] {
+                    (cursor.next[at], cursor.marks[at]) = (offset + 1, Some(Mark::of(&bytes)));
+                    let fence = self.record.fence_at(at, offset).unwrap_or(0);
+                    events += u64::from(epoch_of(&bytes) >= Some(fence));
+                }
+            }
+        }
         Ok(events)
     }
 
@@ -151,16 +172,21 @@ impl Kept {
         topic: &str,
         wanted: Vec<Option<Offset>>,
     ) -> Result<Vec<Option<Bytes>>, Refusal> {
-        static PLACES: Semaphore = Semaphore::const_new(TUNING.events.max_mark_readers);
         if wanted.iter().all(Option::is_none) {
             return Ok(vec![None; wanted.len()]);
         }
-        let read = async {
-            let _place = PLACES.acquire().await;
-            records_at(topics, topic, &self.bounds, wanted).await.ok()
-        };
-        timeout(TUNING.replies.deadline, read).await.ok().flatten().ok_or(UNAVAILABLE)
+        in_turn(records_at(topics, topic, &self.bounds, wanted)).await
     }
+}
+
+/// Limits how many short reads of topics run at once, and for how long.
+async fn in_turn<T>(read: impl Future<Output = Result<T, LogError>>) -> Result<T, Refusal> {
+    static PLACES: Semaphore = Semaphore::const_new(TUNING.events.max_mark_readers);
+    let read = async {
+        let _place = PLACES.acquire().await;
+        read.await.ok()
+    };
+    timeout(TUNING.replies.deadline, read).await.ok().flatten().ok_or(UNAVAILABLE)
 }
 
 const UNCHECKED: Refusal = Refusal::fixed(

@@ -363,9 +363,7 @@ async fn purged_events_are_not_served_although_a_late_append_repeats_them() {
     assert_eq!(values(client, ALL).await, [2, 7]);
 }
 
-/// A known issue: see journal/bugs/W59.md.
 #[tokio::test]
-#[should_panic(expected = "the repeats were counted")]
 async fn a_repeat_of_a_purged_event_is_not_counted() {
     let (cluster, gateway) = Cluster::start().await;
     let client = Client::new(gateway);
@@ -394,9 +392,21 @@ async fn a_filler_after_the_last_event_is_not_counted() {
     count_around_a_filler(0).await;
 }
 
+#[tokio::test]
+async fn nor_is_one_between_events() {
+    count_around_a_filler(1).await;
+}
+
 /// A known issue: see journal/bugs/leads-clients.md.
 #[tokio::test]
 #[should_panic(expected = "the filler was counted")]
-async fn nor_is_one_between_events() {
-    count_around_a_filler(1).await;
+async fn nor_is_one_behind_megabytes_of_events() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..2);
+    drop_events(&cluster, client, 2).await;
+    let large = format!(r#"{{"position":[1,2],"value":"{}"}}"#, "x".repeat(5 << 20));
+    cluster.change(|state| state.events.extend([large.into(), r#"{"filler":1}"#.into()]));
+    let topic = client.get("/v1/topics/tickets").await.json();
+    assert_eq!(topic["events"], 1, "the filler was counted");
 }
