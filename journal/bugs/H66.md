@@ -17,4 +17,10 @@ A review found that a new replica was refused if a peer's `--replicas` had named
 
 **Cost.** A replacement at a former address needs that option.
 
-**Limits.** Earlier releases kept no such list. An empty machine that has its replacement's own name cannot be told from that replacement with a lost disk.
+**Earlier releases kept no such list,** so a review got a replica back in that had been replaced under fb3f8a36. Their file `seats` has the last command line beside the holders, and a missing list now starts with the addresses in which those differ:
+`a_replica_that_was_replaced_under_an_earlier_release_stays_out`.
+
+**Still open.** If both peers were restarted with the new address under that release, no folder has a trace of the former one. An empty machine there looks like any new replacement, and can take the seat while its holder is down.
+No record is lost by that. Asking for `--replaces` at every replacement would close it, and break the documented steps. `also_if_that_release_has_since_run_with_the_new_address_on_both_peers` is expected to fail.
+
+**Limits.** An empty machine that has its replacement's own name cannot be told from that replacement with a lost disk.

@@ -228,7 +228,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H63](H63.md) | No action runs while the time is ahead | fixed |
 | [H64](H64.md) | Reads in an outage of the store filled the workers' memory | fixed |
 | [H65](H65.md) | A job never ends on a long key | fixed |
-| [H66](H66.md) | A replaced replica took its seat back | fixed |
+| [H66](H66.md) | A replaced replica took its seat back | partly fixed |
 | [H67](H67.md) | Two runs of one restore left a cluster that could not start | fixed |
 | [H68](H68.md) | Two upgrades at once both waited for ever | fixed |
 | [H69](H69.md) | `feed` stopped at a batch compressed with zstd | fixed |

@@ -182,3 +182,37 @@ async fn an_address_that_a_peer_named_too_early_is_not_taken_for_a_former_one() 
     replicas.run(1);
     replicas.await_health().await;
 }
+
+/// Restarts both peers without their lists of former addresses, which earlier releases did not keep.
+async fn stays_out_after_restarts_without_the_lists(restarts: usize) {
+    let mut replicas = Replicas::start().await;
+    let former = replace_the_last(&mut replicas).await;
+    append(&replicas, Stream::Control, "a sold seat").await;
+    for number in [0, 1].repeat(restarts) {
+        replicas.kill(number).await;
+        fs::remove_file(replicas.folder(number).join("former-addresses")).unwrap();
+        replicas.run(number);
+        replicas.await_health().await;
+    }
+    replicas.kill(2).await;
+    let _old = Replicas::spawn(&former[2], &former, 2, &replicas.spare_folder());
+    let is_back = async {
+        while files_with(&replicas.spare_folder(), b"a sold seat").is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let patience = Duration::from_secs(if restarts > 1 { 60 } else { 5 });
+    assert!(timeout(patience, is_back).await.is_err(), "it took its seat back");
+}
+
+#[tokio::test]
+async fn a_replica_that_was_replaced_under_an_earlier_release_stays_out() {
+    stays_out_after_restarts_without_the_lists(1).await;
+}
+
+/// A known issue: see journal/bugs/H66.md.
+#[tokio::test]
+#[should_panic(expected = "it took its seat back")]
+async fn also_if_that_release_has_since_run_with_the_new_address_on_both_peers() {
+    stays_out_after_restarts_without_the_lists(2).await;
+}

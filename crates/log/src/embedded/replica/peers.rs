@@ -16,7 +16,7 @@ use super::command::{LogId, Types, Vote};
 use super::guard::are_different_logs;
 use super::ledger::Summary;
 use super::seats::{REPLICAS, Seat, Seats};
-use super::succession::note_former_addresses;
+use super::succession::{begin_former_addresses, note_former_addresses};
 use crate::LogError;
 use crate::embedded::folder::{self, Identity};
 use crate::embedded::wire::{self, Connection, Request, within};
@@ -103,6 +103,8 @@ impl Peers {
         if seats.are_reordered(&addresses) {
             return Err(io::Error::other("--replicas has another order than at the last start"));
         }
+        // A full disk must not keep a replica from starting.
+        begin_former_addresses(&archive.store.folder, &seats).ok();
         let has_kept = archive.journal.witness().note_seats(seats.generations());
         let seats = Mutex::new((seats, Default::default()));
         let (spares, sparing) =

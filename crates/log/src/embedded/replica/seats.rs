@@ -44,6 +44,12 @@ impl Seats {
         *configured != self.configured && configured.iter().all(|it| self.configured.contains(it))
     }
 
+    /// The addresses on the last command line whose seats have gone to others since.
+    pub(super) fn superseded(&self) -> impl Iterator<Item = (usize, String)> {
+        let configured = self.configured.iter().cloned().enumerate();
+        configured.filter(|(number, address)| *address != self.held[*number].address)
+    }
+
     /// An address on the command line overrides one that was learnt only if it has been edited.
     pub(super) fn configure(&mut self, own: usize, configured: [String; REPLICAS]) {
         for (number, (seat, address)) in self.held.iter_mut().zip(&configured).enumerate() {

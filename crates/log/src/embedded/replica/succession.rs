@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use super::guard::{self, Standing};
 use super::joining::TOO_MANY_LOST;
-use super::seats::{REPLICAS, Seat};
+use super::seats::{REPLICAS, Seat, Seats};
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::leader_watch::{self, Report};
 use crate::embedded::wire::Request;
@@ -34,6 +34,12 @@ pub(in crate::embedded) struct Survey {
 
 fn former_addresses(folder: &Folder) -> FormerAddresses {
     folder::load(&folder.file(FORMER_ADDRESSES)).unwrap_or_default()
+}
+
+/// Earlier releases kept no list, but their `seats` may still show a replacement.
+pub(super) fn begin_former_addresses(folder: &Folder, seats: &Seats) -> io::Result<()> {
+    let known = FormerAddresses::from_iter(seats.superseded());
+    folder::load_or_save(&folder.file(FORMER_ADDRESSES), known).map(drop)
 }
 
 pub(super) fn note_former_addresses(
