@@ -6,6 +6,11 @@
 
 **Cause.** The embedded log takes a copied record only at its own offset. Kafka takes any append, so a second command writes the records twice. A broker's failure can misplace them too.
 
-**Still open.** No fix was tried. The one to try: copy under one transactional ID for each prefix, so that Kafka fences the earlier command. The transactions' markers take offsets, which the copy would have to allow for.
+**Fix.** A broker takes an idempotent producer's batch only if its sequence number follows the last one. So every move acts as the same producer, and numbers each record by its offset (`crates/log/src/kafka/filler.rs`).
+A batch that is late or repeated then changes nothing, as on the embedded log. librdkafka chooses those numbers itself, so the batches go over our own connection. Transactions were rejected, since their markers take offsets.
 
-**Test.** `testing/known-bugs/two-moves-spoil-a-copy-in-kafka.py` is expected to fail. A broker's failure has no test.
+**Test.** `neither_a_second_move_nor_a_failed_broker_misplaces_a_record_in_kafka`.
+
+**Cost.** The copy is not compressed, and has one batch in flight for each partition.
+
+**Limits.** With settings for TLS or SASL that [our connection](H30.md) does not know, the copy goes through librdkafka as before. The final comparison then still reports a misplaced record.

@@ -30,5 +30,4 @@ BUGS = [
     Bug("K40", "hang-outside-a-function-is-noticed-late.py", is_intermittent=True),
     Bug("K41", "starved-worker-notices-a-loop-late.py"),
     Bug("K42", "slow-function-holds-up-all-calls.py"),
-    Bug("K58", "two-moves-spoil-a-copy-in-kafka.py", is_intermittent=True),
 ]

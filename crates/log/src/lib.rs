@@ -30,7 +30,7 @@ pub use address::{AddressError, ConnectError, KafkaAddress, LogAddress, connect,
 pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
 #[cfg(feature = "kafka")]
 pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
-pub use moving::{Meanings, Move};
+pub use moving::{Filler, Meanings, Move};
 pub use replica_status::{ReplicaState, ReplicaStatus};
 pub use space::{Rank, Space};
 pub use topics::{
@@ -173,7 +173,7 @@ pub trait Log: Send + Sync {
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
 
     /// For a [`Move`] into this log, if it can refuse records that would get the wrong offsets.
-    fn filler(&self) -> Option<embedded::Filler> {
+    fn filler(&self) -> Option<&dyn Filler> {
         None
     }
 

@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::appender::Appender;
-use super::filler::Filler;
+use super::filler::FillClient;
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
 use super::topics::{Replicas, TopicClient, TopicRequest};
@@ -26,13 +26,16 @@ use crate::address::AttemptError;
 use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Rank, Record, ReplicaStatus, Roll, Space, Stream, Topics};
+use crate::{
+    Filler, Log, LogError, Offset, Rank, Record, ReplicaStatus, Roll, Space, Stream, Topics,
+};
 
 struct Client {
     server: Remote,
     identity: Identity,
     appenders: BTreeMap<Stream, Appender>,
     topics: Arc<TopicClient>,
+    filler: FillClient,
     runtime: Handle,
 }
 
@@ -47,7 +50,8 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
         .map(|stream| (stream, Appender::start(&runtime, server.clone(), identity, stream)))
         .collect();
     let topics = Arc::new(TopicClient::new(server.clone(), identity));
-    Ok(Arc::new(Client { server, identity, appenders, topics, runtime }))
+    let filler = FillClient { server: server.clone(), identity };
+    Ok(Arc::new(Client { server, identity, appenders, topics, filler, runtime }))
 }
 
 impl Client {
@@ -133,8 +137,8 @@ impl Log for Client {
         ask(&self.server, &Request::Use(self.identity, stream, Action::Trim { first })).await
     }
 
-    fn filler(&self) -> Option<Filler> {
-        Some(Filler { server: self.server.clone(), identity: self.identity })
+    fn filler(&self) -> Option<&dyn Filler> {
+        Some(&self.filler)
     }
 
     fn replicas(&self) -> Vec<ReplicaStatus> {

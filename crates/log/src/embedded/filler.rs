@@ -1,8 +1,6 @@
-//! Appends that name their offsets, with which a [move](crate::Move) fills a new log.
-//!
-//! The server takes one batch at a time, and only if it begins at the channel's end. So a batch that is
-//! late, repeated, or sent after a lost one changes nothing.
+//! The embedded log's [`Filler`]. The server takes one batch at a time, and checks its offset.
 
+use async_trait::async_trait;
 use bytes::Bytes;
 
 use super::folder::Identity;
@@ -11,16 +9,16 @@ use super::service::Channel;
 use super::wire::{self, Remote, Request};
 use crate::attachment::has_attachment;
 use crate::tuning::TUNING;
-use crate::{LogError, Offset, Stream};
+use crate::{Filler, LogError, Message, Offset, Stream};
 
-/// It counts offsets as the server does. No node may use the log meanwhile.
-pub struct Filler {
+pub(super) struct FillClient {
     pub(super) server: Remote,
     pub(super) identity: Identity,
 }
 
-impl Filler {
-    pub(crate) async fn stream(
+#[async_trait]
+impl Filler for FillClient {
+    async fn stream(
         &self,
         stream: Stream,
         mut at: Offset,
@@ -38,15 +36,19 @@ impl Filler {
         Ok(())
     }
 
-    pub(crate) async fn topic(
+    async fn topic(
         &self,
         topic: &str,
+        _partition: usize,
         at: Offset,
-        records: Vec<Bytes>,
+        messages: Vec<Message>,
     ) -> Result<(), LogError> {
+        let records = Vec::from_iter(messages.into_iter().map(|it| it.value));
         self.send(Channel::topic(topic.into())?, at, &records).await
     }
+}
 
+impl FillClient {
     async fn send(&self, channel: Channel, at: Offset, batch: &[Bytes]) -> Result<(), LogError> {
         let request = Request::Fill(self.identity, channel, at);
         let exchange = async {

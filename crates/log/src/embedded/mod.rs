@@ -42,7 +42,6 @@ mod wire;
 mod writer;
 
 pub(crate) use client::connect;
-pub use filler::Filler;
 pub use leader_watch::are_replicas_healthy;
 #[doc(hidden)]
 pub use replica::witness_path;

@@ -20,6 +20,7 @@ mod cursor;
 mod deletion;
 mod election;
 mod events;
+mod filler;
 mod follower;
 mod forwarder;
 mod leader_search;
@@ -44,7 +45,7 @@ use futures::stream::BoxStream;
 
 use crate::address::AttemptError;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Record, Roll, Stream, Topics};
+use crate::{Filler, Log, LogError, Offset, Record, Roll, Stream, Topics};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
@@ -72,6 +73,7 @@ struct KafkaLog {
     /// unreachable.
     trimmer: Admin,
     topics: Arc<KafkaTopics>,
+    filled: filler::Leaders,
 }
 
 pub(crate) async fn connect(
@@ -102,7 +104,8 @@ pub(crate) async fn connect(
     let topics =
         Arc::new(KafkaTopics::new(brokers.clone(), prefix, &admin::cluster_id(&client).await?));
     let admin = Arc::new(Admin::new(brokers.clone(), Some(client)));
-    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer: Admin::new(brokers, None), topics }))
+    let (trimmer, filled) = (Admin::new(brokers, None), Default::default());
+    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer, topics, filled }))
 }
 
 #[async_trait]
@@ -162,6 +165,11 @@ impl Log for KafkaLog {
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
         self.trimmer.trim(&self.streams[&stream].0, first).await
+    }
+
+    fn filler(&self) -> Option<&dyn Filler> {
+        let connector = wire::Connector::new(&self.streams[&Stream::Control].0.brokers).ok()?;
+        connector.can_log_in().then_some(self)
     }
 
     fn topics(&self) -> Arc<dyn Topics> {

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::notes::{Part, TopicOrigin};
-use super::{KeyOf, START_OVER};
+use super::{Filler, KeyOf, START_OVER};
 use crate::tuning::TUNING;
 use crate::{Log, LogError, Message, Offset, Record, Stream, TopicRecords, Topics, attach};
 
@@ -80,14 +81,14 @@ pub(super) async fn stream(
     kept: Range<Offset>,
 ) -> Result<(), LogError> {
     let mut at = to.bounds(stream).await?.end;
-    let missing = kept.start + at..kept.end;
+    let (missing, filler) = (kept.start + at..kept.end, to.filler());
     let (mut batch, mut bytes) = (Vec::new(), 0);
     let take = async |record: Record| {
         bytes += record.bytes.len() + RECORD_OVERHEAD;
         batch.push(record.bytes);
         if bytes > BATCH_BYTES || record.offset + 1 == kept.end {
             let count = batch.len() as u64;
-            append_at(to, stream, at, std::mem::take(&mut batch)).await?;
+            append_at((to, filler), stream, at, std::mem::take(&mut batch)).await?;
             (at, bytes) = (at + count, 0);
         }
         Ok(())
@@ -96,15 +97,15 @@ pub(super) async fn stream(
 }
 
 async fn append_at(
-    log: &dyn Log,
+    (log, filler): (&dyn Log, Option<&dyn Filler>),
     stream: Stream,
     at: Offset,
     records: Vec<Bytes>,
 ) -> Result<(), LogError> {
-    if let Some(filler) = log.filler() {
+    if let Some(filler) = filler {
         return filler.stream(stream, at, records).await;
     }
-    // Kafka takes any append, so a misplaced one can only be noticed.
+    // This log takes any append, so a misplaced one can only be noticed.
     let appends = Vec::from_iter(records.into_iter().map(|record| log.append(stream, record)));
     for (expected, append) in (at..).zip(appends) {
         if append.await? != expected {
@@ -121,26 +122,29 @@ pub(super) async fn topic(
     missing: Vec<Range<Offset>>,
     key_of: KeyOf,
 ) -> Result<(), LogError> {
+    let filler = to.filler();
     let publish = async |batch: TopicRecords| {
-        let Some(filler) = to.filler() else {
-            let message = |(partition, Record { bytes: value, .. }): (usize, Record)| Message {
-                group: partition as u32,
-                key: key_of(&value),
-                value,
-            };
-            let messages = Vec::from_iter(batch.into_iter().map(message));
+        let message = |(partition, record): &(usize, Record)| Message {
+            group: *partition as u32,
+            key: key_of(&record.bytes),
+            value: record.bytes.clone(),
+        };
+        let Some(filler) = filler else {
+            let messages = Vec::from_iter(batch.iter().map(message));
             return origin
                 .publish(&*to.topics(), messages.into_iter(), Offset::MAX)
                 .await
                 .map(drop);
         };
-        // In the embedded log, each part is one partition.
-        for (partition, Part { name, .. }) in origin.parts.iter().enumerate() {
-            let mut own = batch.iter().filter(|it| it.0 == partition).map(|it| &it.1).peekable();
-            if let Some(at) = own.peek().map(|first| first.offset - origin.firsts[partition]) {
-                filler.topic(name, at, own.map(|it| it.bytes.clone()).collect()).await?;
-            }
-        }
+        let places = origin.parts.iter().flat_map(|Part { name, partitions, .. }| {
+            partitions.clone().enumerate().map(move |(place, partition)| (name, place, partition))
+        });
+        let fills = places.filter_map(|(name, place, partition)| {
+            let mut own = batch.iter().filter(|it| it.0 == partition).peekable();
+            let at = own.peek()?.1.offset - origin.firsts[partition];
+            Some(filler.topic(name, place, at, own.map(message).collect()))
+        });
+        try_join_all(Vec::from_iter(fills)).await?;
         Ok(())
     };
     let divide = async |records: TopicRecords| {

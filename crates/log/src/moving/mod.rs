@@ -14,6 +14,7 @@
 //! - Each step can be repeated, and goes on where an interrupted one has stopped.
 
 mod copy;
+mod filler;
 mod moved;
 mod notes;
 
@@ -29,6 +30,7 @@ use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
 use self::copy::Contents;
+pub use self::filler::Filler;
 use self::moved::Moved;
 use self::notes::{Note, Notes, Origin, Part, TopicOrigin};
 use crate::address::{AttemptError, connect_unmoved};
@@ -51,7 +53,7 @@ const START_OVER: &str = "The old log is intact; move it into a log that was nev
 
 type KeyOf = fn(event: &[u8]) -> Bytes;
 
-/// The two things that a move must know of what records mean. Only a move to Kafka asks.
+/// The two things that a move must know of what records mean. Only a move to Kafka needs them.
 #[derive(Clone, Copy)]
 pub struct Meanings {
     /// An event's key for Kafka's own consumers, which a log's readers do not get.

@@ -10,8 +10,8 @@ use futures::future::{BoxFuture, ready, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 
+use super::Filler;
 use super::notes::{Origin, Part, TopicOrigin};
-use crate::embedded::Filler;
 use crate::{
     DEFAULT_RETENTION, Log, LogError, Message, Offset, Rank, Record, ReplicaStatus, Roll, Space,
     Start, Stream, TopicRecords, Topics,
@@ -149,7 +149,7 @@ impl Log for Moved {
     }
 
     /// A cluster moves only into a log that was never used.
-    fn filler(&self) -> Option<Filler> {
+    fn filler(&self) -> Option<&dyn Filler> {
         None
     }
 

@@ -1,6 +1,7 @@
 //! A move between two logs, and the log that comes of it.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,9 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use crate::conformance::noise;
+use crate::bad_machine::eventually;
+use crate::conformance::{noise, read};
+use crate::kafka_cluster::KafkaCluster;
 use crate::replicas::Replicas;
 use crate::topics::{message, publish, read_all};
 
@@ -194,16 +197,43 @@ async fn a_record_that_is_appended_after_a_move_comes_after_a_seal() {
     assert_eq!(next.bytes, "`move-log` has ended this log");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn two_moves_at_once_into_one_log_copy_each_record_once() {
-    let logs = [lone(2).await, lone(2).await];
-    let [old, new] = &logs.each_ref().map(|(server, _)| server.address());
+async fn check_two_at_once(old: &LogAddress, new: &LogAddress) {
     let log = connect(old).await.unwrap();
     use_log(&*log, 5000).await;
     let before = everything(&log).await;
     let (one, other) = tokio::join!(move_log(old, new), move_log(old, new));
     assert!(one.is_ok() || other.is_ok(), "{one:?}, {other:?}");
     assert!(everything(&connect(new).await.unwrap()).await == before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_moves_at_once_into_one_log_copy_each_record_once() {
+    let logs = [lone(2).await, lone(2).await];
+    check_two_at_once(&logs[0].0.address(), &logs[1].0.address()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn neither_a_second_move_nor_a_failed_broker_misplaces_a_record_in_kafka() {
+    let cluster = KafkaCluster::start_steady().await;
+    check_two_at_once(&cluster.address("old"), &cluster.address("new")).await;
+
+    let log = connect(&cluster.address("test")).await.unwrap();
+    let fills = async |offsets: Range<u64>| {
+        let records = offsets.clone().map(|it| it.to_string().into()).collect();
+        log.filler().unwrap().stream(Stream::Control, offsets.start, records).await.is_ok()
+    };
+    for first in (0..20).step_by(2) {
+        eventually("a batch", async || fills(first..first + 2).await).await;
+    }
+    cluster.kill(&[cluster.await_health().await]);
+    eventually("a new leader", async || fills(20..22).await).await;
+    for misplaced in [0..2, 18..20, 21..23, 24..26] {
+        fills(misplaced).await;
+    }
+    eventually("the next batch", async || fills(22..24).await).await;
+    let records = read(&*log, Stream::Control, 0, 24).await;
+    assert!(records.iter().all(|it| it.bytes == it.offset.to_string()), "{records:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -71,7 +71,7 @@ impl KafkaTopics {
         format!("{}{topic}", self.prefix)
     }
 
-    fn place(&self, topic: &str, partition: usize) -> TopicPartition {
+    pub(super) fn place(&self, topic: &str, partition: usize) -> TopicPartition {
         let (brokers, topic) = (self.brokers.clone(), self.kafka_name(topic));
         TopicPartition { brokers, topic, partition: partition as i32, leaders: Default::default() }
     }

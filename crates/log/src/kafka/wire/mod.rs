@@ -10,6 +10,7 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -28,6 +29,7 @@ pub(super) struct Connector {
     config: ClientConfig,
     tls: Option<SslConnector>,
     has_sasl: bool,
+    timeout: Duration,
 }
 
 impl Connector {
@@ -35,7 +37,17 @@ impl Connector {
         let config = brokers.config();
         let protocol = config.get("security.protocol").unwrap_or_default().to_ascii_lowercase();
         let tls = protocol.ends_with("ssl").then(|| tls::connector(&config)).transpose()?;
-        Ok(Self { config, tls, has_sasl: protocol.starts_with("sasl") })
+        let (has_sasl, timeout) = (protocol.starts_with("sasl"), TUNING.kafka.request_timeout);
+        Ok(Self { config, tls, has_sasl, timeout })
+    }
+
+    pub(super) fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// False for a mechanism that only librdkafka knows.
+    pub(super) fn can_log_in(&self) -> bool {
+        !self.has_sasl || sasl::mechanism(&self.config).is_ok()
     }
 
     /// Connects to the first of the configured brokers that answers. Each has a head start on the
@@ -57,11 +69,12 @@ impl Connector {
 
     /// Connects to a broker, and checks that it answers.
     pub(super) fn reach(&self, host: &str, port: u16) -> anyhow::Result<Connection> {
-        let timeout = TUNING.kafka.request_timeout;
+        let timeout = self.timeout;
         let mut addresses = (host, port).to_socket_addrs()?;
         let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, timeout).ok());
         let socket = socket.context("cannot connect")?;
         socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
         socket.set_nodelay(true)?;
         let mut connection = Connection(match &self.tls {
             Some(tls) => Box::new(tls::connect(tls, &self.config, host, socket)?),

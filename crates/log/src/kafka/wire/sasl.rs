@@ -15,15 +15,22 @@ use super::Connection;
 /// librdkafka has the same limit.
 const MAX_ITERATIONS: usize = 1_000_000;
 
-pub(super) fn authenticate(broker: &mut Connection, config: &ClientConfig) -> anyhow::Result<()> {
-    let setting = |name| config.get(name).with_context(|| format!("{name} is not set"));
-    let mechanism = setting("sasl.mechanisms").or_else(|_| setting("sasl.mechanism"))?;
+/// Its name, and its hash if it is a SCRAM.
+pub(super) fn mechanism(config: &ClientConfig) -> anyhow::Result<(&str, Option<MessageDigest>)> {
+    let mechanism = config.get("sasl.mechanisms").or(config.get("sasl.mechanism"));
+    let mechanism = mechanism.context("sasl.mechanism is not set")?;
     let digest = match mechanism {
         "PLAIN" => None,
         "SCRAM-SHA-256" => Some(MessageDigest::sha256()),
         "SCRAM-SHA-512" => Some(MessageDigest::sha512()),
         _ => bail!("the mechanism {mechanism} is not supported for this"),
     };
+    Ok((mechanism, digest))
+}
+
+pub(super) fn authenticate(broker: &mut Connection, config: &ClientConfig) -> anyhow::Result<()> {
+    let setting = |name| config.get(name).with_context(|| format!("{name} is not set"));
+    let (mechanism, digest) = mechanism(config)?;
     let (user, password) = (setting("sasl.username")?, setting("sasl.password")?);
     let hello = SaslHandshakeRequest::default();
     let code = broker.call(1, hello.with_mechanism(StrBytes::from_string(mechanism.into())))?;
