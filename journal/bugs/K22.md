@@ -14,5 +14,7 @@ In one of six runs its first start failed, and the output was not kept. Other te
 
 **Cost.** With credentials, each Ceph node asks the monitors once or twice more when it starts. We did not measure what cephx's signatures cost.
 
-**Still open.** Ceph's data is not encrypted. The launcher's Kafka has no authentication; `up` runs it only while it moves an earlier release's folder off it.
-`testing/known-bugs/bundled-kafka-answers-anybody.py` is expected to fail. No fix was tried.
+**The launcher's Kafka was open too,** while `up` moved an earlier release's folder off it. With credentials, `up` now makes a password for it (`testing/infra/src/kafka/password.rs`).
+Brokers and controllers ask for it through SASL's mechanism PLAIN, which stores nothing in their folders. The sidecar that serves their files asks for it too. The test is `with_credentials_the_bundled_kafka_shuts_strangers_out_and_can_be_left`.
+
+**Limits.** Both are for tests, and encrypt nothing, not even Kafka's password. The datagrams in which launchers say that they are waiting are not signed.

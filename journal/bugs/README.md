@@ -321,7 +321,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K19](K19.md) | `too_deep` depended on what had run before | fixed |
 | [K20](K20-python.md) | Declarations that Python did not enforce | partly fixed |
 | [K21](K21.md) | Files and addresses that do not name their cluster | partly fixed |
-| [K22](K22.md) | The bundled Ceph was open, even with credentials | partly fixed |
+| [K22](K22.md) | The bundled Ceph was open, even with credentials | fixed |
 | [K23](K23.md) | One token could stall the calls of others, or get them refused | partly fixed |
 | [K24](K24.md) | A client's argument can stall others | partly fixed |
 | [K25, the log's part](K25-log.md) | A purge succeeded while a stopped replica kept the data | fixed |

@@ -19,6 +19,9 @@ use crate::readiness::Check;
 /// peers.
 pub const KAFKA_PORTS: u16 = 3;
 
+/// The only user of a Kafka that needs authentication.
+pub const KAFKA_USER: &str = "epochwright";
+
 /// An OSD listens on four ports, and moves to others when it was wrongly declared dead.
 pub const OSD_PORTS: u16 = 10;
 
@@ -55,6 +58,8 @@ pub enum LauncherRequest {
     IsLogComplete {
         /// The nodes' addresses, with commas between them.
         peers: String,
+        /// The file with Kafka's password, if it needs authentication.
+        key_file: Option<PathBuf>,
     },
     /// Are all the store's replicas up?
     IsStoreComplete {

@@ -42,8 +42,11 @@ fn answer(question: LauncherRequest) -> anyhow::Result<()> {
                 (tools.display().to_string(), ceph::store_address(&gateways, &dir, keys.as_ref())?);
             println!("{}", serde_json::to_string(&Prepared { tools, store })?);
         }
-        LauncherRequest::IsLogComplete { peers } => {
-            ensure!(replicas::kafka_caught_up(&peers), "a log replica is missing or behind");
+        LauncherRequest::IsLogComplete { peers, key_file } => {
+            ensure!(
+                replicas::kafka_caught_up(&peers, key_file.as_deref()),
+                "a log replica is missing or behind"
+            );
         }
         LauncherRequest::IsStoreComplete { tools, dir, monitors, key_file } => {
             let cli = ceph::CephCli::open(&tools, &dir, &monitors, key_file.as_deref())?;

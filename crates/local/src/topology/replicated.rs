@@ -44,7 +44,7 @@ impl BothLogs {
         let mut builder = TopologyBuilder::new(args, dir, program)?;
         builder.reserve_quorum_ports(quorum)?;
         let (launcher, (ports, _)) = (builder.launcher(build, quorum.log)?, quorum.log.ranges());
-        let old = builder.kafka(&launcher, ports);
+        let old = builder.kafka(&launcher, ports)?;
         let temporary = builder.take_three(1)?;
         let new = builder.embedded_replicas(temporary, new_replica);
         let TopologyBuilder { processes, replica_checks: checks, security, .. } = builder;
@@ -117,7 +117,9 @@ impl TopologyBuilder<'_> {
         let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways, key_file)?;
         let log = match ports.log {
             LogPorts::Embedded(ports) => self.embedded_replicas(ports, |at| format!("log-{at}")),
-            LogPorts::Kafka(ports) | LogPorts::LeavingKafka(ports) => self.kafka(launcher, ports),
+            LogPorts::Kafka(ports) | LogPorts::LeavingKafka(ports) => {
+                self.kafka(launcher, ports)?
+            }
         };
         let monitors = self.addresses("store-monitor", ports.monitors);
         self.ceph(launcher, [&monitors, &osds, &gateways], &prepared.tools);
@@ -137,7 +139,8 @@ impl TopologyBuilder<'_> {
         address
     }
 
-    fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3]) -> String {
+    fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3]) -> anyhow::Result<String> {
+        let key_file = self.security.protect_kafka(self.dir)?;
         let tools = self.args.tools.as_ref().map(|tools| format!("--tools={tools}"));
         let peers = list(&self.addresses("log", ports));
         for index in 0..ports.len() {
@@ -152,10 +155,11 @@ impl TopologyBuilder<'_> {
                 Some("--dir"),
             );
         }
-        let address = format!("kafka://{peers}");
-        let request = LauncherRequest::IsLogComplete { peers };
+        let security = key_file.as_ref().map(|file| format!("?security={}", file.display()));
+        let address = format!("kafka://{peers}{}", security.unwrap_or_default());
+        let request = LauncherRequest::IsLogComplete { peers, key_file };
         self.replica_checks.push(launcher.check("all three Kafka brokers", request));
-        address
+        Ok(address)
     }
 
     fn ceph(

@@ -144,8 +144,15 @@ impl KafkaCluster {
         let output = File::options().create(true).append(true).open(dir.with_extension("log"));
         let (output, node) = (output.unwrap(), self.nodes[node_id].clone());
         let properties = self.properties.as_ref().map(|all| all[node_id].clone());
-        let args =
-            KafkaArgs { dir, node_id, peers, properties, tools, insecure: Default::default() };
+        let args = KafkaArgs {
+            dir,
+            node_id,
+            peers,
+            properties,
+            key_file: None,
+            tools,
+            insecure: Default::default(),
+        };
         *node.lock() = Node::Launching;
         std::thread::spawn(move || {
             let java = kafka::prepare(&args).unwrap().with_env("JAVA_TOOL_OPTIONS", NO_DNS);

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -188,6 +188,39 @@ fn with_credentials_the_bundled_store_shuts_strangers_out() {
         &cluster,
         &fs::read_to_string(format!("{dir}/secrets/store.key")).unwrap()[32..],
     );
+}
+
+#[test]
+#[ignore = "slow: runs Kafka and Ceph"]
+fn with_credentials_the_bundled_kafka_shuts_strangers_out_and_can_be_left() {
+    let keys = tempfile::tempdir().unwrap();
+    let folder = keys.path().to_str().unwrap();
+    assert!(succeeds(&format!("credentials --dir {folder}")));
+    let options = ["--workers", "1", "--gateways", "1", "--replicated", "--credentials", folder];
+    let (_dir, mut cluster) = start(&[&options[..], &["--on-kafka"]].concat());
+    let on = format!("--dir {} --token-file {folder}/call.token", cluster.dir().display());
+    assert!(succeeds(&format!("call wallet ada deposit amount=1001 {on}")));
+
+    // A broker's topics, a controller's cluster, and the sidecar's files.
+    let questions: [&[u8]; 3] = [
+        b"\0\0\0\x0e\0\x03\0\x01\0\0\0\x01\0\0\xff\xff\xff\xff",
+        b"\0\0\0\x0e\0\x3c\0\x01\0\0\0\x01\0\0\0\0\x02\0",
+        b"\"DiskInventory\"\n\"DiskInventory\"\n",
+    ];
+    for peer in cluster.manifest().process("log-0").unwrap().option("--peers").unwrap().split(',') {
+        let first: SocketAddr = peer.parse().unwrap();
+        let answers = Vec::from_iter((first.port()..).zip(questions).map(|(port, question)| {
+            let mut link = TcpStream::connect((first.ip(), port)).unwrap();
+            link.write_all(question).and_then(|()| link.read_exact(&mut [0])).is_ok()
+        }));
+        assert_eq!(answers, [false; 3], "{peer} has answered a stranger");
+    }
+
+    cluster.stop().unwrap();
+    cluster.start_again(&options).unwrap();
+    assert!(cluster.manifest().with_role(Role::Log).all(|it| it.option("--replicas").is_ok()));
+    let wallet = String::from_utf8(run(&format!("call wallet ada get {on}")).stdout).unwrap();
+    assert!(wallet.contains("1001"), "{wallet}");
 }
 
 #[test]

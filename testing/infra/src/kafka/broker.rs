@@ -36,6 +36,7 @@ pub(super) struct Broker {
 impl Broker {
     pub(super) fn reach(peer: &Peer) -> anyhow::Result<Broker> {
         let socket = peer.connect(TIMEOUT)?;
+        peer.password.iter().try_for_each(|password| password.log_in(&socket))?;
         let metadata = call(&socket, 12, MetadataRequest::default().with_topics(None))?;
         let mut partitions = Vec::new();
         for topic in metadata.topics {

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::leadership::Leadership;
 use super::log::{CONTROLLERS, EPOCHS, Log, Part, is_part};
-use super::{Peer, damage, notes};
+use super::{Password, Peer, damage, notes};
 use crate::daemon::Lifetime;
 
 /// How long either side may be silent.
@@ -64,6 +64,8 @@ pub(super) struct Election {
 pub(super) struct LogServer {
     listener: TcpListener,
     data: PathBuf,
+    /// If there is one, a line with it must precede each request.
+    password: Option<Password>,
 }
 
 impl LogServer {
@@ -77,7 +79,7 @@ impl LogServer {
         });
         let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
-        Ok(LogServer { listener, data })
+        Ok(LogServer { listener, data, password: me.password.clone() })
     }
 
     pub(super) fn serve(&self, lifetime: &Lifetime) {
@@ -95,9 +97,15 @@ impl LogServer {
     fn answer(&self, mut socket: &TcpStream) -> anyhow::Result<()> {
         socket.set_read_timeout(Some(TIMEOUT))?;
         socket.set_write_timeout(Some(TIMEOUT))?;
-        let mut request = String::new();
-        BufReader::new(socket.take(MAX_REQUEST_BYTES)).read_line(&mut request)?;
-        match serde_json::from_str(&request)? {
+        let mut lines = BufReader::new(socket.take(MAX_REQUEST_BYTES)).lines();
+        let mut line = || lines.next().unwrap_or(Ok(String::new()));
+        if let Some(password) = &self.password {
+            // Hashes are compared in constant time.
+            let [given, right] =
+                [&line()?, password.reveal()].map(|it| blake3::hash(it.as_bytes()));
+            ensure!(given == right, "that is not the password");
+        }
+        match serde_json::from_str(&line()?)? {
             Request::DiskInventory => {
                 // A large disk takes long to read. Spaces show progress, and JSON ignores them.
                 let inventory = DiskInventory::take(&self.data, || socket.write_all(b" "));
@@ -202,6 +210,9 @@ pub(super) fn borrow(peer: &Peer, log: &str, part: &Part) -> anyhow::Result<Vec<
 
 fn ask(peer: &Peer, request: &Request, timeout: Duration) -> anyhow::Result<Vec<u8>> {
     let mut socket = peer.log_server().connect(timeout)?;
+    if let Some(password) = &peer.password {
+        writeln!(socket, "{}", password.reveal())?;
+    }
     socket.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
     let mut answer = Vec::new();
     socket.read_to_end(&mut answer)?;

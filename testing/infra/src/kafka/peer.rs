@@ -9,20 +9,34 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use epochwright_local::launcher::KAFKA_PORTS;
 
+use super::Password;
+
 /// Where a node serves clients. Its other ports follow.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Peer {
     host: String,
     port: u16,
+    /// What each of its ports asks for.
+    pub(super) password: Option<Password>,
+}
+
+impl PartialEq for Peer {
+    fn eq(&self, other: &Peer) -> bool {
+        (&self.host, self.port) == (&other.host, other.port)
+    }
 }
 
 impl Peer {
+    pub(crate) fn with_password(self, password: Option<Password>) -> Peer {
+        Peer { password, ..self }
+    }
+
     pub(super) fn controller(&self) -> Peer {
-        Peer { host: self.host.clone(), port: self.port + 1 }
+        Peer { port: self.port + 1, ..self.clone() }
     }
 
     pub(super) fn log_server(&self) -> Peer {
-        Peer { host: self.host.clone(), port: self.port + 2 }
+        Peer { port: self.port + 2, ..self.clone() }
     }
 
     pub(super) fn resolve(&self) -> io::Result<SocketAddr> {
@@ -46,7 +60,7 @@ impl FromStr for Peer {
             u16::checked_add(port, KAFKA_PORTS - 1).is_some(),
             "a node needs two ports after {port}"
         );
-        Ok(Peer { host: host.to_owned(), port })
+        Ok(Peer { host: host.to_owned(), port, password: None })
     }
 }
 
