@@ -12,8 +12,11 @@ The record gets a note of its age at once, since another topic could otherwise t
 **Test.** `events_that_are_deleted_as_soon_as_their_topic_exists_count_as_lost` and `a_topic_has_its_record_before_its_first_event`.
 The second replaces a gateway's test that was expected to fail. That one scripted events without a record, which no worker makes any more.
 
+**A nearly current copy** of a topic also escaped, if no cut had reported what it lacked. Another worker's append then landed on the lost offsets, and both reported the same end.
+Workers now also report how many events they have appended. Worker 0 adds those up since the topic was last at rest, and reports a loss if it has grown by less (`crates/cluster/src/worker/epoch/event_tally.rs`).
+Each append's own offsets would show it sooner, but Kafka mixes the records of several producers. The test is `two_appends_on_the_same_offsets_show_a_loss`. This case was found by reading, and was not run on real processes.
+
 **Cost.** A topic's first events wait for a cut, for up to 0.4 s in an idle cluster.
 
 **Limits.** While 4,096 other topics have events, a new one gets no record, and is published to without one.
-
-**Still open.** An older copy of a topic still escapes a reader without a cursor if no cut has reported what it lacks, and the log has no note of its end.
+The sum misses a loss if at least as many repeats were appended since the topic was at rest. The embedded log's note of each topic's end still shows that one, unless it was put back too.

@@ -85,7 +85,7 @@ impl TopicEnds {
 }
 
 /// Says whether any has moved.
-pub(super) fn raise(ends: &mut Vec<u64>, news: &[u64]) -> bool {
+pub(crate) fn raise(ends: &mut Vec<u64>, news: &[u64]) -> bool {
     ends.resize(ends.len().max(news.len()), 0);
     let mut has_moved = false;
     for (end, new) in ends.iter_mut().zip(news).filter(|(end, new)| **end < **new) {

@@ -43,7 +43,7 @@ pub struct TopicLedger {
 /// A request to replace one topic's record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicChange {
-    pub(super) topic: Topic,
+    pub(crate) topic: Topic,
     /// The number of the record that it replaces, or 0.
     replaces: u64,
     record: Option<TopicRecord>,

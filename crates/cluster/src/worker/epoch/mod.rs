@@ -5,6 +5,7 @@ pub(super) mod carryover;
 mod clock;
 pub(super) mod confirm;
 pub(super) mod cut_writer;
+mod event_tally;
 pub(super) mod fetches;
 pub(super) mod input_reader;
 pub(super) mod load_meter;

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use epochwright_engine::{Epoch, EventChunk, Topic};
 
+use super::event_tally::{EventCounts, add_counts};
 use crate::control::events::WENT_BACK;
 use crate::worker::{Context, Effect, Observation};
 use crate::{EventProgress, ViewNumber};
@@ -28,6 +29,8 @@ pub(crate) struct Publisher {
     backlogs: BTreeMap<Topic, Backlog>,
     /// The ends that no epoch status has reported yet.
     news: EventProgress,
+    /// The events of those appends.
+    pub(super) counts: EventCounts,
 }
 
 #[derive(Default)]
@@ -44,8 +47,8 @@ struct Backlog {
 impl Publisher {
     /// Starts with what recovery has left in the outboxes, up to `confirmed`, whose cut counts.
     pub(crate) fn new(cx: &Context, view: ViewNumber, confirmed: Epoch) -> Self {
-        let (backlogs, news) = Default::default();
-        let mut publisher = Self { view, confirmed, backlogs, news };
+        let (backlogs, news, counts) = Default::default();
+        let mut publisher = Self { view, confirmed, backlogs, news, counts };
         let mut chunks = Vec::from_iter(cx.engine.unpublished_events());
         chunks.sort_by_key(|chunk| chunk.epoch);
         publisher.add(chunks, cx.now.elapsed);
@@ -91,12 +94,13 @@ impl Publisher {
         let (mut events, waited) = (0, cx.now.elapsed - backlog.chunks[0].1);
         let mut least_ends = std::mem::take(&mut backlog.reached);
         least_ends.resize(ends.len(), 0);
-        let mut ends = ends.to_vec();
+        let (mut counts, mut ends) = (vec![0; ends.len()], ends.to_vec());
         for (chunk, _) in backlog.chunks.drain(..std::mem::take(&mut backlog.in_flight)) {
             backlog.bytes -= chunk.bytes.len();
             let (count, partition) =
                 (chunk.records().count(), chunk.partition as usize % ends.len());
             events += count;
+            counts[partition] += count as u64;
             least_ends[partition] += count as u64;
             if ends[partition] < least_ends[partition] {
                 ends[partition] = WENT_BACK;
@@ -105,6 +109,7 @@ impl Publisher {
         if backlog.chunks.is_empty() {
             self.backlogs.remove(topic);
         }
+        add_counts(self.counts.entry(topic.clone()).or_default(), &counts);
         self.news.note_ends(topic, &ends);
         cx.effects.push_back(Effect::Observe(Observation::Published { events, waited }));
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, PartitionId, StepSummary, Topic};
 use serde::{Deserialize, Serialize};
 
+use super::event_tally::{EventCounts, add_counts};
 use crate::EventProgress;
 use crate::exchange::{Frame, Merge};
 use crate::overload::Usage;
@@ -64,6 +65,8 @@ pub(crate) struct EpochStatus {
     /// Some worker has requests that wait for the store.
     pub(crate) has_reply_lookups: bool,
     pub(crate) events: EventProgress,
+    /// Those of the appends whose ends it has.
+    pub(crate) event_counts: EventCounts,
     /// Those whose backlog is too old or too large on some worker.
     pub(crate) blocked_topics: BTreeSet<Topic>,
     /// The longest time that one worker spent on calls in the previous epoch.
@@ -106,6 +109,9 @@ impl Merge for PeerSummary {
         ours.awaits_compaction |= theirs.awaits_compaction;
         ours.has_reply_lookups |= theirs.has_reply_lookups;
         ours.events.merge(&theirs.events);
+        for (topic, counts) in &theirs.event_counts {
+            add_counts(ours.event_counts.entry(topic.clone()).or_default(), counts);
+        }
         ours.blocked_topics.extend(theirs.blocked_topics.iter().cloned());
         if let Some(usage) = &theirs.usage {
             ours.usage.get_or_insert_default().merge(usage);
