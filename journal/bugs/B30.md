@@ -12,7 +12,7 @@
 
 - Raft's queues count requests and not bytes. A follower now stops reading from its leader while 64 MB are unacknowledged, and writes at most 12 MB at a time.
 - Raft now gets only the *outline* of an entry that it applies, without the records. Giving it a stream of batches would not have helped, since the library collects that stream.
-- The note names the last entry that is both applied and synced. That has no test of its own.
+- The note names the last entry that is both applied and synced. The test is `a_follower_notes_no_commit_that_it_has_not_synced`.
 
 **Test.** `a_restarted_replica_does_not_load_its_whole_journal` and `a_follower_that_lags_or_has_lost_its_note_stays_within_its_memory`.
 

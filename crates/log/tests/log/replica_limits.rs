@@ -158,6 +158,26 @@ async fn a_follower_that_lags_or_has_lost_its_note_stays_within_its_memory() {
     assert_modest_peak(&replicas, follower);
 }
 
+/// A restart could not use a note of an entry that its journal lacks.
+#[tokio::test]
+async fn a_follower_notes_no_commit_that_it_has_not_synced() {
+    let replicas = Replicas::start().await;
+    let ([leader, follower, _], log) = (replicas.await_health().await, replicas.client().await);
+    let note = |it| Some(fs::read(replicas.folder(it).join("committed")).ok()?.get(16..)?.to_vec());
+    replicas.set(follower, "hung-sync", true);
+    append(&replicas, Stream::Control, "a cut").await;
+    eventually("its write", async || log.replicas()[follower].unsynced_bytes > 0).await;
+    for _ in 0..3 {
+        let before = note(leader);
+        append(&replicas, Stream::Control, "another").await;
+        eventually("the leader's note", async || note(leader) != before).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_ne!(note(follower), note(leader));
+    replicas.set(follower, "hung-sync", false);
+    eventually("its note", async || note(follower) == note(leader)).await;
+}
+
 fn assert_modest_peak(replicas: &Replicas, number: usize) {
     let pid = pid(replicas.servers[number].as_ref().unwrap());
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
