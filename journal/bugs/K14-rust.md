@@ -18,4 +18,23 @@ So `#[functions]` reads a `#[value]` back, and lets it pass if its JSON is not t
 **Long integers.** A `serde_json::Value` took a client's integer of over 64 bits as a float. The gateway now rejects one that would be rounded.
 The tests of both are in `crates/epochwright/tests/silent_changes.rs`.
 
-**Still open.** `json!` and a client's call by name write JSON with no declared type, so there `Some(None)` is `null`. An event does not say which variant of an untagged enum it was, nor whether its `null` was a `Some` of `()` or of a JSON null. An integer is not rejected if its parameter also has a `u128`, an `i128` or an `Integer`, or is no stored type.
+**A second fix** came from reading what the first had left.
+
+- A client's call by name sent `null` for `Some(None)`. It now gets `Error::Usage`, from the same code that checks events. That code moved to `epochwright-api`, and replaced the client's own check for a NaN.
+- A `Some` of `()` or of a JSON null now counts like `Some(None)`.
+- An event that is a `#[value]` is now read back unless its declaration proves the round trip. So a variant of an untagged enum that would be read as another is refused.
+- Results had a hole that nobody had listed. Two untagged variants with the same members make the same calls of serde, so a refund reached a typed client as a charge. If a type hides no member, any difference now counts.
+- A long integer beside a `u128` was not rejected. The gateway now reads the argument, and looks for the rounded number among its floats.
+
+The tests are `a_null_that_stands_for_two_values_is_refused` in the client, and `a_variant_that_would_be_read_as_another_is_refused` and `only_the_long_integers_that_would_be_rounded_are_rejected` in `silent_changes.rs`.
+A patch that a client sends by name must now be wrapped in `json!`. The time of reading an event back was not measured.
+
+Reading back an `Option` or a `Box` of a `#[value]` too was tried and undone. A correct program no longer compiled if its event's type was inferred only later.
+
+**Still open.** These need a declaration that the type does not give. The first and the last have a test that is expected to fail.
+
+- Two untagged variants with the same members are not told apart in a type that also skips a member or has a conversion.
+- An event that is not a `#[value]` without parameters, or a `Vec` of those, is not read back, so its untagged variants are not checked.
+- A long integer is rounded in a `serde_json::Value` inside a parameter's own type that is not a `#[value]`.
+
+`json!` belongs to serde_json, and has made its `null` before the runtime gets the value.

@@ -8,5 +8,6 @@ pub mod checks;
 mod event;
 pub mod limits;
 pub mod plain;
+pub mod tokens;
 
 pub use event::Event;

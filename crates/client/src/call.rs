@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use epochwright_api::tokens::{has_some_null, is_finite};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use serde::Serialize;
@@ -30,8 +31,8 @@ struct Rest<'a, A> {
 }
 
 impl Call {
-    /// Creates a call with a random ID. `arguments` must serialize to a JSON object, with no infinity
-    /// and no NaN.
+    /// Creates a call with a random ID. `arguments` must serialize to a JSON object, with no infinity,
+    /// no NaN and no `Some(None)`.
     pub fn new(
         entity: &str,
         key: &str,
@@ -40,8 +41,15 @@ impl Call {
     ) -> Result<Self, Error> {
         let mut rest = serde_json::to_string(&Rest { entity, key, function, args: arguments })
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
-        if rest.contains("null") && !is_finite(arguments) {
-            return Err(Error::Usage("JSON has no infinity and no NaN".into()));
+        if rest.contains("null") {
+            if !is_finite(arguments) {
+                return Err(Error::Usage("JSON has no infinity and no NaN".into()));
+            }
+            if has_some_null(arguments) {
+                let problem = "`Some(None)` would be read as `None`. If the function expects that \
+                               `null`, pass `json!(arguments)`";
+                return Err(Error::Usage(problem.into()));
+            }
         }
         // Raw JSON may have line breaks between its tokens.
         if rest.contains('\n') {
@@ -128,24 +136,28 @@ impl Call {
     }
 }
 
-/// JSON has `null` for an infinity or a NaN, so this looks at the arguments as MessagePack.
-fn is_finite(arguments: &impl Serialize) -> bool {
-    fn check(value: &rmpv::Value) -> bool {
-        match value {
-            rmpv::Value::Array(items) => items.iter().all(check),
-            rmpv::Value::Map(entries) => entries.iter().all(|(_, value)| check(value)),
-            other => other.as_f64().is_none_or(f64::is_finite),
-        }
-    }
-    let mut packed = Vec::new();
-    arguments.serialize(&mut rmp_serde::Serializer::new(&mut packed).with_human_readable()).ok();
-    rmpv::decode::read_value(&mut &packed[..]).ok().is_none_or(|value| check(&value))
-}
-
 /// Each ID comes from the kernel. A generator in this process's memory would be copied by a fork, and
 /// both copies would make the same IDs.
 fn random_id() -> String {
     let mut bytes = [0; 16];
     OsRng.try_fill_bytes(&mut bytes).expect("the system has no source of randomness");
     format!("{:032x}", u128::from_le_bytes(bytes))
+}
+
+#[test]
+fn a_null_that_stands_for_two_values_is_refused() {
+    use std::collections::BTreeMap;
+
+    use serde_json::{Value, json};
+
+    fn is_refused(note: impl Serialize) -> bool {
+        let arguments = BTreeMap::from([("note", note)]);
+        matches!(Call::new("till", "a", "set", &arguments), Err(Error::Usage(_)))
+    }
+    assert!(
+        is_refused(Some(None::<u8>)) && is_refused([Some(())]) && is_refused(Some(Value::Null))
+    );
+    assert!(is_refused(f64::NAN));
+    assert!(!is_refused(None::<u8>) && !is_refused(Some([None::<u8>])));
+    assert!(!is_refused(json!(Some(None::<u8>))));
 }

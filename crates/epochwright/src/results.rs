@@ -47,7 +47,7 @@ fn check_for_clients<T: Serialize + DeserializeOwned>(
     json: &[u8],
 ) -> Result<(), String> {
     match serde_json::from_slice::<T>(json) {
-        Ok(read) if is_json_of_another(result, &read, json) => {
+        Ok(read) if is_json_of_another(result, &read, proof, json) => {
             Err("it would be read as another value".into())
         }
         Err(error)
@@ -61,9 +61,15 @@ fn check_for_clients<T: Serialize + DeserializeOwned>(
     }
 }
 
-/// Whether `read`, which came from the JSON of `value`, is another value with just that JSON.
-pub(crate) fn is_json_of_another<T: Serialize>(value: &T, read: &T, json: &[u8]) -> bool {
-    unordered_digest(read) != unordered_digest(value)
+/// `read` came from the JSON of `value`, and differs from it. Returns whether it has just that JSON, and
+/// differs by more than what the type hides on purpose.
+pub(crate) fn is_json_of_another<T: Serialize>(
+    value: &T,
+    read: &T,
+    proof: Proof,
+    json: &[u8],
+) -> bool {
+    (proof.hides_nothing || unordered_digest(read) != unordered_digest(value))
         && serde_json::to_vec(read).is_ok_and(|again| again == json)
 }
 

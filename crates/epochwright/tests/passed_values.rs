@@ -84,7 +84,7 @@ fn no_client_gets_the_json_of_another_value_and_no_topic_loses_a_number() {
     for pair in 0..6 {
         let result = kit.call("relay", "a", "give", json!({"pair": pair, "is_lossy": true}));
         assert_eq!(result.ok(), (pair >= 4).then(|| json!(sample(pair, true))));
-        assert_eq!(kit.entity::<Relay>("a").pass("event", pair, true).is_ok(), pair >= 3);
+        assert_eq!(kit.entity::<Relay>("a").pass("event", pair, true).is_ok(), pair >= 4);
     }
 }
 

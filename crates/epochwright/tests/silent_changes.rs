@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use epochwright::testing::{Kit, Value, json};
 use epochwright::{Result, abort, application, entity, functions, value};
+use epochwright_engine::{Application, FunctionId};
 
 type Cents = u32;
 const SLOTS: u64 = 2;
@@ -30,6 +31,37 @@ pub struct Whole {
 pub struct Patch {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     note: Option<Option<u8>>,
+}
+
+#[value]
+#[serde(untagged)]
+pub enum Booking {
+    Charge { cents: u32 },
+    Refund { cents: u32 },
+}
+
+impl Booking {
+    fn new(is_refund: bool) -> Self {
+        if is_refund { Self::Refund { cents: 5 } } else { Self::Charge { cents: 5 } }
+    }
+}
+
+#[value]
+pub struct Receipt {
+    booking: Booking,
+    #[serde(skip)]
+    margin: u32,
+}
+
+#[value]
+pub struct Mixed {
+    wide: u128,
+    any: Value,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Undeclared {
+    any: Value,
 }
 
 #[derive(serde::Serialize)]
@@ -106,9 +138,25 @@ impl Till {
             2 => self.emit("notes", [Written { by: self.key(), note }]),
             3 => self.emit("notes", Patch { note }),
             4 => self.emit("notes", json!(Whole { note })),
-            _ => self.emit("notes", Written { by: self.key(), note: None }),
+            5 => self.emit("notes", Written { by: self.key(), note: None }),
+            6 => self.emit("notes", Some(())),
+            _ => self.emit("notes", [Some(Value::Null)]),
         }
     }
+
+    pub fn announce(&self, is_refund: bool) {
+        self.emit("bookings", Booking::new(is_refund));
+    }
+
+    pub fn book(&self, is_refund: bool) -> Booking {
+        Booking::new(is_refund)
+    }
+
+    pub fn receipt(&self, is_refund: bool) -> Receipt {
+        Receipt { booking: Booking::new(is_refund), margin: 1 }
+    }
+
+    pub fn take(&self, _mixed: Option<Mixed>, _undeclared: Option<Undeclared>) {}
 
     pub fn echo(&self, any: Vec<Value>, _wide: Option<u128>) -> Vec<Value> {
         any
@@ -140,7 +188,7 @@ fn a_cast_of_bits_still_drops_some() {
 fn an_event_has_no_null_that_stands_for_two_values() {
     let kit = Kit::new(application!(Till));
     let till = kit.entity::<Till>("a");
-    for way in 0..3 {
+    for way in [0, 1, 2, 6, 7] {
         assert!(till.tell(way).unwrap_err().message.contains("`Some(None)`"), "{way}");
     }
     (3..6).for_each(|way| till.tell(way).unwrap());
@@ -149,7 +197,6 @@ fn an_event_has_no_null_that_stands_for_two_values() {
 
 #[test]
 fn an_integer_that_a_json_value_would_round_is_rejected() {
-    use epochwright_engine::{Application, FunctionId};
     let application = application!(Till);
     let echo = application.functions().iter().position(|it| it.name == "echo").unwrap();
     let check = |any: &str| {
@@ -167,6 +214,44 @@ fn an_integer_that_a_json_value_would_round_is_rejected() {
     ] {
         assert_eq!(check(kept), Ok(()));
     }
+}
+
+#[test]
+fn a_variant_that_would_be_read_as_another_is_refused() {
+    let kit = Kit::new(application!(Till));
+    let till = kit.entity::<Till>("a");
+    assert_eq!((till.book(false), till.announce(false)), (Ok(Booking::new(false)), Ok(())));
+    assert_eq!(till.receipt(false).unwrap().margin, 0);
+    assert_eq!(till.book(true).unwrap_err().code, "unreadable_result");
+    assert!(till.announce(true).unwrap_err().message.contains("another value"));
+}
+
+#[test]
+fn only_the_long_integers_that_would_be_rounded_are_rejected() {
+    const LONG: &str = "18446744073709551617";
+    assert!(takes(&format!(r#"{{"_mixed":{{"wide":{LONG},"any":1}}}}"#)));
+    assert!(!takes(&format!(r#"{{"_mixed":{{"wide":1,"any":{LONG}}}}}"#)));
+}
+
+fn takes(arguments: &str) -> bool {
+    let application = application!(Till);
+    let take = application.functions().iter().position(|it| it.name == "take").unwrap();
+    application.check_arguments(FunctionId(take as u16), arguments.as_bytes()).is_ok()
+}
+
+/// A known issue: see journal/bugs/K14-rust.md.
+#[test]
+#[should_panic = "it was rounded"]
+fn a_long_integer_is_rejected_in_a_type_that_declares_nothing_too() {
+    assert!(!takes(r#"{"_undeclared":{"any":18446744073709551617}}"#), "it was rounded");
+}
+
+/// A known issue: see journal/bugs/K14-rust.md.
+#[test]
+#[should_panic = "it became a charge"]
+fn such_a_variant_is_refused_beside_a_hidden_member_too() {
+    let kit = Kit::new(application!(Till));
+    kit.entity::<Till>("a").receipt(true).expect_err("it became a charge");
 }
 
 /// A known issue: see journal/bugs/K15.md.

@@ -8,7 +8,7 @@
 //! | `self.now()` | `self.__context.now()` | `self.log.push(self.now())` borrows two fields |
 //! | `self.delete()` | `Self::delete(self)` | the type's own method of that name always wins |
 //! | `self.entity(k).f()?;` | `self.entity_dropping_result(k).f()?;` | nobody waits for the result |
-//! | `self.emit(t, e)` | first `Event(&e).note_nulls()` | only here is it known whether `e` can be read |
+//! | `self.emit(t, e)` | first `Event(&e).read_back()` | only here is it known whether `e` can be read |
 //! | `n as T` | `checked_cast(n, ..)` | [an integer must not wrap](crate::casts) |
 //!
 //! The first two, the fourth and the fifth work on tokens, not syntax, so that they reach inside `format!` and
@@ -97,7 +97,7 @@ impl VisitMut for Events {
                     (event,) => {
                         #[allow(unused_imports)]
                         use ::epochwright::glue::event::{Borrowed as _, Readable as _, Unreadable as _};
-                        (&&&::epochwright::glue::event::Event(&event)).note_nulls();
+                        (&&&::epochwright::glue::event::Event(&event)).read_back();
                         event
                     }
                 }

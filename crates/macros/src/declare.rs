@@ -53,7 +53,15 @@ pub(crate) fn expand(tokens: TokenStream) -> syn::Result<TokenStream> {
     item.generics.make_where_clause().predicates.extend(bounds.predicates);
     let (ident, (parameters, arguments, bounds)) = (&item.ident, item.generics.split_for_impl());
     let defined = item.generics.params.is_empty().then(
-        || quote!(#[allow(deprecated)] impl ::epochwright::glue::event::Defined for #ident {}),
+        || quote! {
+            #[allow(deprecated)]
+            impl ::epochwright::glue::event::Defined for #ident {
+                fn proof() -> ::epochwright::glue::event::Proof {
+                    static __PROOF: ::std::sync::OnceLock<::epochwright::glue::event::Proof> = ::std::sync::OnceLock::new();
+                    *__PROOF.get_or_init(|| ::epochwright::glue::event::Proof::of(__value::Type::of::<Self>()))
+                }
+            }
+        }
     );
     Ok(quote! {
         const _: () = {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use super::tokens::{Compound, Token, walk, walk_as_json};
+use epochwright_api::tokens::{Compound, Token, walk, walk_as_json};
 
 /// A map's key that is not text, such as a tuple, becomes its own JSON text. So does an infinity or a
 /// NaN, as JavaScript spells it. All else looks as it does in a result, unless the value refuses to be

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::tokens::digest;
+use super::digest::digest;
 use super::tree::Tree;
 
 /// Fails unless `value`, which was decoded from `stored`, has all of it.

@@ -18,6 +18,8 @@ pub struct Proof {
     pub has_special_numbers: bool,
     /// Some part is read through another type, and may refuse a value.
     pub has_conversions: bool,
+    /// Its JSON is meant to have every part of the value.
+    pub hides_nothing: bool,
 }
 
 /// The proofs for one function.
@@ -45,6 +47,7 @@ impl Proof {
             passes: round_trips,
             has_special_numbers: false,
             has_conversions: false,
+            hides_nothing: true,
         };
         let mut seen = BTreeSet::new();
         while let Some(ty) = open.pop() {
@@ -52,6 +55,7 @@ impl Proof {
             proof.is_fully_declared &= !matches!(kind, Kind::Opaque);
             proof.passes = proof.passes && json_keeps_parts(&kind);
             proof.has_conversions |= matches!(kind, Kind::Converted(_));
+            proof.hides_nothing &= !may_hide_parts(&kind);
             proof.has_special_numbers |=
                 matches!(kind, Kind::Float { .. }) || ty.id == TypeId::of::<crate::Integer>();
             open.extend(parts(&kind).into_iter().filter(|it| seen.insert(it.id)));
@@ -66,20 +70,28 @@ impl Proof {
     }
 }
 
-/// Whether an integer of over 64 bits can go only into a part that takes any JSON, and so becomes a float.
-pub(crate) fn rounds_long_integers(ty: Type) -> bool {
-    let (mut seen, mut open, mut takes_any) = (BTreeSet::new(), vec![ty], false);
+/// Whether some part takes any JSON, and so makes a float of an integer of over 64 bits.
+pub(crate) fn takes_any_json(ty: Type) -> bool {
+    let (mut seen, mut open) = (BTreeSet::new(), vec![ty]);
     while let Some(ty) = open.pop() {
-        let kind = (ty.kind)();
-        if matches!(kind, Kind::Integer { bits: 128, .. })
-            || ty.id == TypeId::of::<crate::Integer>()
-        {
-            return false;
+        if ty.name.contains("serde_json::") && !ty.name.contains("RawValue") {
+            return true;
         }
-        takes_any |= ty.name.contains("serde_json::") && !ty.name.contains("RawValue");
-        open.extend(parts(&kind).into_iter().filter(|it| seen.insert(it.id)));
+        open.extend(parts(&(ty.kind)()).into_iter().filter(|it| seen.insert(it.id)));
     }
-    takes_any
+    false
+}
+
+fn may_hide_parts(kind: &Kind) -> bool {
+    let hides = |body: &Body| {
+        body.members.iter().any(|it| matches!(it.presence, Presence::Never | Presence::Sometimes))
+    };
+    match kind {
+        Kind::Struct(body) => hides(body),
+        Kind::Enum(all) => all.iter().any(|it| hides(&it.body)),
+        Kind::Converted(_) | Kind::Opaque => true,
+        _ => false,
+    }
 }
 
 fn round_trips(ty: Type, known: &mut BTreeMap<TypeId, bool>) -> bool {

@@ -4,7 +4,7 @@ use epochwright_engine::Shape;
 use rmpv::Value;
 use serde::Serialize;
 
-use super::tokens::{Compound, Token, walk};
+use epochwright_api::tokens::{Compound, Token, walk};
 
 pub(super) enum Tree {
     /// As it would be stored.

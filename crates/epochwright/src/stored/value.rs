@@ -5,7 +5,9 @@
 //! and the proof of a round trip are both worked out from it.
 
 use std::any::{TypeId, type_name};
+use std::collections::BTreeSet;
 
+use epochwright_api::tokens::{Token, walk_as_json};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -38,11 +40,13 @@ pub struct Type {
     pub(crate) id: TypeId,
     pub(crate) name: &'static str,
     pub(super) kind: fn() -> Kind,
+    /// The bits of the floats that it reads this JSON with, if that can be known.
+    pub(crate) floats_in: fn(&str) -> Option<BTreeSet<u64>>,
 }
 
 impl Type {
     pub fn of<T: Value>() -> Self {
-        Self { kind: T::kind, ..Self::undeclared::<T>() }
+        Self { kind: T::kind, floats_in: floats_in::<T>, ..Self::undeclared::<T>() }
     }
 
     pub fn of_parameter<T: Value, R>(_: &impl FnOnce(T) -> R) -> Self {
@@ -50,8 +54,24 @@ impl Type {
     }
 
     pub(crate) fn undeclared<T: 'static>() -> Self {
-        Self { id: TypeId::of::<T>(), name: type_name::<T>(), kind: || Kind::Opaque }
+        Self {
+            id: TypeId::of::<T>(),
+            name: type_name::<T>(),
+            kind: || Kind::Opaque,
+            floats_in: |_| None,
+        }
     }
+}
+
+fn floats_in<T: Value>(json: &str) -> Option<BTreeSet<u64>> {
+    let mut floats = BTreeSet::new();
+    let take = |token: Token| {
+        if let Token::Float(bits, _) = token {
+            floats.insert(bits);
+        }
+    };
+    walk_as_json(&serde_json::from_str::<T>(json).ok()?, take).ok()?;
+    Some(floats)
 }
 
 pub enum Kind {

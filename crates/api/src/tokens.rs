@@ -1,16 +1,13 @@
 //! A value as serde sees it, which says more than its stored form: `Some(None)` differs from `None`, a
 //! variant from a string, and a struct from a map.
 
-use std::fmt::Display;
-use std::hash::{Hash, Hasher};
-
+use serde::de::value::Error as Failed;
 use serde::ser::{self, Serialize, Serializer};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 type Name = &'static str;
 
 #[derive(Hash)]
-pub(super) enum Token<'a> {
+pub enum Token<'a> {
     None,
     Unit,
     Bool(bool),
@@ -33,7 +30,7 @@ pub(super) enum Token<'a> {
 }
 
 #[derive(Clone, Copy, Hash)]
-pub(super) enum Compound {
+pub enum Compound {
     List,
     Tuple,
     Map,
@@ -42,20 +39,20 @@ pub(super) enum Compound {
     Variant(Name),
 }
 
-pub(super) fn walk(value: &impl Serialize, take: impl FnMut(Token)) -> Result<(), String> {
-    value.serialize(&mut Tokens(take, Mode::Stored)).map_err(|Failed(error)| error)
+pub fn walk(value: &impl Serialize, take: impl FnMut(Token)) -> Result<(), String> {
+    value.serialize(&mut Tokens(take, Mode::Stored)).map_err(|error| error.to_string())
 }
 
 /// As [`walk`], for the form that the value takes in JSON.
-pub(super) fn walk_as_json(
+pub fn walk_as_json(
     value: &(impl Serialize + ?Sized),
     take: impl FnMut(Token),
 ) -> Result<(), String> {
-    value.serialize(&mut Tokens(take, Mode::Json)).map_err(|Failed(error)| error)
+    value.serialize(&mut Tokens(take, Mode::Json)).map_err(|error| error.to_string())
 }
 
 /// False if its JSON would have a `null` in the place of an infinity or a NaN.
-pub(crate) fn is_finite(value: &(impl Serialize + ?Sized)) -> bool {
+pub fn is_finite(value: &(impl Serialize + ?Sized)) -> bool {
     let mut is_finite = true;
     let take = |token: Token| {
         is_finite &= !matches!(token, Token::Float(bits, _) if !f64::from_bits(bits).is_finite());
@@ -64,61 +61,15 @@ pub(crate) fn is_finite(value: &(impl Serialize + ?Sized)) -> bool {
     is_finite
 }
 
-/// Whether a `Some` in it has only a `None`, perhaps in a newtype.
-pub(crate) fn has_some_none(value: &impl Serialize) -> bool {
+/// Whether a `Some` in it would be `null` in JSON, as `None` is.
+pub fn has_some_null(value: &impl Serialize) -> bool {
     let (mut has_it, mut is_in_some) = (false, false);
     let take = |token: Token| {
-        has_it |= is_in_some && matches!(token, Token::None);
+        has_it |= is_in_some && matches!(token, Token::None | Token::Unit);
         is_in_some = matches!(token, Token::Wrapper(name) if is_in_some || name.is_empty());
     };
     walk_as_json(value, take).ok();
     has_it
-}
-
-/// False if it has an infinity, a NaN, or the number that stands for a huge [`Integer`](crate::Integer).
-#[inline]
-pub(crate) fn has_only_ordinary_numbers(value: &impl Serialize) -> bool {
-    let mut are_ordinary = true;
-    let walked = walk(value, |token| match token {
-        Token::Float(bits, _) => are_ordinary &= f64::from_bits(bits).is_finite(),
-        Token::Unsigned(number, _) => are_ordinary &= number != crate::Integer::HUGE.into(),
-        _ => {}
-    });
-    walked.is_ok() && are_ordinary
-}
-
-/// A hash of all the tokens of a value.
-#[inline]
-pub(super) fn digest(value: &impl Serialize) -> Result<u64, String> {
-    let mut digest = Digest(0);
-    walk(value, |token| token.hash(&mut digest))?;
-    Ok(digest.finish())
-}
-
-/// The same, whatever their order. A hash collection is read back in another, and `==` judges that.
-#[inline]
-pub(crate) fn unordered_digest(value: &impl Serialize) -> Result<u64, String> {
-    let mut sum = 0u64;
-    walk(value, |token| {
-        let mut digest = Digest(0);
-        token.hash(&mut digest);
-        sum = sum.wrapping_add(digest.finish());
-    })?;
-    Ok(sum)
-}
-
-/// The library's own hasher takes longer to start than most fields take to hash.
-struct Digest(u64);
-
-impl Hasher for Digest {
-    #[inline]
-    fn write(&mut self, bytes: &[u8]) {
-        self.0 = xxh3_64_with_seed(bytes, self.0);
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
-    }
 }
 
 /// What takes the tokens, and which ones.
@@ -132,16 +83,6 @@ enum Mode {
 
 /// The contents of a compound, after which so many compounds end.
 struct Inside<'a, F>(&'a mut Tokens<F>, u8);
-
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Failed(String);
-
-impl ser::Error for Failed {
-    fn custom<T: Display>(error: T) -> Self {
-        Self(error.to_string())
-    }
-}
 
 type Walked<T = ()> = Result<T, Failed>;
 
