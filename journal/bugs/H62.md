@@ -14,7 +14,7 @@ Where that fails, the function gets no more guesses of any kind.
 | Never guess | Not built. A loop over a thousand entities would need a thousand rounds |
 | Only remember the function | Kept as the last resort. Alone, it costs a recovery for each function and version |
 | Abandon a Rust function's stack in a signal handler | Not built. It may hold the allocator's lock |
-| Interrupt every optimistic run and every visit | Not built. It would cover repeats too, but a cut would admit a bad call before it has been blamed, which [failed before](H23.md) |
+| Interrupt every optimistic run and every visit | Not built at first. It would cover repeats too, but a cut would admit a bad call before it has been blamed, which [failed before](H23.md) |
 | **Interrupt runs on guesses** | Built |
 
 **Test.** `test_a_loop_on_a_guessed_result_is_stopped_or_gets_no_more` and `test_a_loop_that_never_ends_on_a_predicted_row_costs_no_recovery` in `python/tests/test_predictions.py`,
@@ -22,5 +22,12 @@ and `a_loop_that_only_a_guess_makes_endless_costs_no_recovery` in `testing/apps/
 
 **Cost.** One load of a flag in each turn of a Rust loop, which was not measured. A function that really computes for over a quarter of `--call-time` after a prediction takes one more epoch.
 
+**A second fix** covers real rows that an earlier transaction then changes, and the owner's check of a visit, whose arguments may come from such rows or from a prediction.
+Only a run in the serial lane that has made no guess is now sure to see a serial state, so every other run and check can be interrupted. Its transaction then moves to that lane, and the lost time does not count against it.
+Reading also showed that a Rust callee which ran without its entity, to find its additions, never saw an interruption. It does now.
+
+Such a run is stopped after three quarters of its time, and not after one. Nearly every run is of this kind, and a quarter would have made every call of over 0.5 s run twice.
+The tests are `a_loop_on_what_an_earlier_transaction_changes_is_interrupted_in_a_run_and_in_a_check` in `crates/engine/tests/interrupts.rs`, and `test_a_loop_on_a_row_that_an_earlier_call_changes_costs_no_recovery`.
+A call that really takes over 1.5 s, or a quarter of `--call-memory`, now loses that run and an epoch. One that never ends holds up the cluster for 1.5 s more before it is first blamed.
+
 **Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside a macro's arguments. Those cost one recovery.
-The owner's check of a visit is not interrupted either, although its arguments may come from a prediction. Nor is a run on real rows that an earlier transaction then changes.

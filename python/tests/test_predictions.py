@@ -1,5 +1,8 @@
 """An ordinary purchase finishes in its first epoch, and still sees every change."""
 
+import json
+from urllib.request import urlopen
+
 import pytest
 
 from cluster import up
@@ -269,6 +272,53 @@ def test_a_loop_that_never_ends_on_a_predicted_row_costs_no_recovery(tmp_path):
         for turn in range(200):
             client.entity("player", f"judge-{turn}").nudge(other=str(turn % 20))
         assert len({event.id for event in client.events("turns", follow=False)}) == 200
+        assert cluster.logs().count(REPORTED) == 0
+
+
+RACERS = """
+from epochwright import Entity
+
+class Racer(Entity):
+    goal: int = 0
+    handicap: int = 0
+
+    def aim(self, others: list[str], goal: int) -> None:
+        for other in others:
+            Racer(other).aim_at(goal)
+
+    def aim_at(self, goal: int) -> None:
+        self.goal = goal
+
+    def run(self, start: int) -> None:
+        self.count(start, self.goal)
+
+    def send(self, start: int) -> None:
+        Racer(f"for {self.key}").count(start, self.goal)
+
+    def count(self, start: int, goal: int) -> None:
+        while start != goal + self.handicap:
+            start += 1
+"""
+
+
+@pytest.mark.slow
+def test_a_loop_on_a_row_that_an_earlier_call_changes_costs_no_recovery(tmp_path):
+    (app := tmp_path / "racers.py").write_text(RACERS)
+    keys = [str(key) for key in range(8)]
+    with up(app, tmp_path / "data") as cluster:
+        for turn, function in enumerate(["run", "send"], start=1):
+            calls = [("coach", "aim", {"others": keys, "goal": turn})]
+            calls += [(key, function, {"start": turn}) for key in keys]
+            lines = [
+                {"id": f"{turn} {key}", "entity": "racer", "key": key, "function": name, "args": args}
+                for key, name, args in calls
+            ]
+            body = "\n".join(map(json.dumps, lines)).encode()
+            outcomes = {"retry"}
+            while "retry" in outcomes:
+                with urlopen(f"{cluster.gateways[0]}/v1/batch", body, timeout=60) as replies:
+                    outcomes = {json.loads(reply)["outcome"] for reply in replies}
+            assert outcomes == {"committed"}
         assert cluster.logs().count(REPORTED) == 0
 
 

@@ -4,12 +4,14 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Call, Function, FunctionId, GatewayId, Input,
-    Invocation, Json, Lockstep, Monitor, Placement, Reply, Request, Running, Scope, Stop,
+    Action, Answer, Application, Batch, BatchWriter, Call, FieldId, Function, FunctionId,
+    GatewayId, Input, Invocation, Json, Lockstep, Monitor, Placement, Reply, Request, Running,
+    Scope, Stop,
 };
 
 thread_local! {
     static HAS_GUESSED: Cell<bool> = const { Cell::new(false) };
+    static MAY_BE_STALE: Cell<bool> = const { Cell::new(false) };
     static IS_LOOPING: Cell<bool> = const { Cell::new(false) };
     static INTERRUPTS: Cell<u32> = const { Cell::new(0) };
     static SLOW_RUNS: Cell<u32> = const { Cell::new(0) };
@@ -22,30 +24,49 @@ struct Watchdog;
 impl Monitor for Watchdog {
     fn enter(&self, _: Running) {
         HAS_GUESSED.set(false);
+        MAY_BE_STALE.set(false);
         IS_LOOPING.set(false);
+    }
+
+    fn may_be_stale(&self) {
+        MAY_BE_STALE.set(true);
     }
 
     fn predicted(&self) {
         HAS_GUESSED.set(true);
+        MAY_BE_STALE.set(false);
         GUESSES.set(GUESSES.get() + 1);
     }
 
     fn is_interrupted(&self) -> bool {
-        IS_LOOPING.get() && HAS_GUESSED.get()
+        IS_LOOPING.get() && (HAS_GUESSED.get() || MAY_BE_STALE.get())
     }
 }
 
 /// Stands for an endless loop.
 fn spin() -> Result<Json, Stop> {
     IS_LOOPING.set(true);
-    let count = if HAS_GUESSED.get() { &INTERRUPTS } else { &HANGS };
+    let count = if Watchdog.is_interrupted() { &INTERRUPTS } else { &HANGS };
     count.set(count.get() + 1);
     Err(Stop::Pending)
 }
 
-const NAMES: [&str; 6] = ["name", "refuse", "read_all", "draw", "draw_and_read", "pay_and_count"];
+const NAMES: [&str; 12] = [
+    "name",
+    "refuse",
+    "read_all",
+    "draw",
+    "draw_and_read",
+    "pay_and_count",
+    "open",
+    "flag",
+    "watch",
+    "tell",
+    "compare",
+    "slow",
+];
 
-struct Loops([Function; 6]);
+struct Loops([Function; 12]);
 
 impl Application for Loops {
     fn version(&self) -> &str {
@@ -61,6 +82,12 @@ impl Application for Loops {
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+        let name = NAMES[usize::from(invocation.function.0)];
+        if matches!(name, "open" | "flag") {
+            scope.write(FieldId(0), b"1");
+        }
+        let has_flag =
+            matches!(name, "watch" | "tell" | "compare") && scope.read(FieldId(0))?.is_some();
         let mut call = |function, key: &str, result_used| {
             scope.call(Invocation {
                 function: FunctionId(function),
@@ -69,7 +96,18 @@ impl Application for Loops {
                 ..invocation
             })
         };
-        match NAMES[usize::from(invocation.function.0)] {
+        match name {
+            "flag" => Ok(Json::new()),
+            // It comes first, so no serial run finds a root without its flag.
+            "open" => (0..12)
+                .try_for_each(|n| call(7, &format!("root {n}"), false).map(drop))
+                .map(|()| Json::new()),
+            "watch" | "compare" if has_flag => Err(Stop::abort("seen", "")),
+            "watch" | "compare" => spin(),
+            "tell" if has_flag => Err(Stop::abort("seen", "")),
+            "tell" => call(10, &format!("beside {}", invocation.key), false),
+            "slow" if MAY_BE_STALE.get() => spin(),
+            "slow" => Err(Stop::abort("computed", "")),
             "name" => Ok(Json::from_slice(invocation.key.as_bytes())),
             "refuse" => Err(Stop::abort("poor", "")),
             "read_all" => {
@@ -80,7 +118,7 @@ impl Application for Loops {
                 }
                 Err(Stop::abort("read", ""))
             }
-            name @ ("draw" | "draw_and_read") => {
+            "draw" | "draw_and_read" => {
                 (0..6).try_for_each(|n| call(0, &format!("sponsor {n}"), false).map(drop))?;
                 // It now computes for long, though within its limit.
                 SLOW_RUNS.set(SLOW_RUNS.get() + 1);
@@ -104,13 +142,18 @@ impl Application for Loops {
 }
 
 /// Calls the function on so many keys, and returns the codes of their aborts.
-fn finish(function: &str, keys: u64) -> Vec<String> {
+fn finish(function: &str, keys: usize) -> Vec<String> {
+    finish_each(&vec![function; keys])
+}
+
+fn finish_each(called: &[&str]) -> Vec<String> {
     let functions =
         NAMES.map(|it| Function { entity: "it".into(), name: it.into(), internal: false });
     let application: Arc<dyn Application> = Arc::new(Loops(functions));
     let mut cluster = Lockstep::new(&application, &Placement::even(12, 3), || Box::new(Watchdog));
     let mut batch = BatchWriter::new(GatewayId(0));
-    for (ticket, key) in (0..keys).map(|n| (n, format!("root {n}"))) {
+    for (ticket, &function) in (0..).zip(called) {
+        let key = format!("root {ticket}");
         let call = Call { entity: "it", key: &key, function, arguments: b"{}" };
         batch.push(&Request { ticket, id: &key, action: Action::Run(call) });
     }
@@ -121,6 +164,7 @@ fn finish(function: &str, keys: u64) -> Vec<String> {
     let replies = frames.iter().flat_map(|(_, frame)| Reply::read_all(frame));
     Vec::from_iter(replies.map(|reply| match reply.unwrap().answer {
         Answer::Aborted { code, .. } => code.into(),
+        Answer::Committed { .. } => String::new(),
         other => panic!("{other:?}"),
     }))
 }
@@ -145,4 +189,22 @@ fn a_slow_call_needs_few_runs_after_its_interruption() {
         assert!(SLOW_RUNS.get() <= 4, "{function}: {}", SLOW_RUNS.get());
         SLOW_RUNS.set(0);
     }
+}
+
+#[test]
+fn a_loop_on_what_an_earlier_transaction_changes_is_interrupted_in_a_run_and_in_a_check() {
+    for function in ["watch", "tell"] {
+        let mut called = [function; 12];
+        called[0] = "open";
+        let codes = finish_each(&called);
+        assert_eq!(codes.iter().filter(|it| *it == "seen").count(), 11, "{function}: {codes:?}");
+        assert_eq!(HANGS.get(), 0, "{function}");
+        assert!(INTERRUPTS.take() > 0, "{function}");
+    }
+}
+
+#[test]
+fn a_call_that_needs_nearly_all_its_time_is_interrupted_only_once() {
+    assert_eq!(finish("slow", 3), ["computed"; 3]);
+    assert_eq!(INTERRUPTS.get(), 3);
 }

@@ -16,9 +16,10 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Order, PackedTransaction, Transaction};
-use crate::run::{CopyRequest, Footprint, Origin, Outcome, Run, RunMode};
+use crate::run::{CopyRequest, Footprint, Origin, Outcome, Rows, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::directives::Directive;
+use crate::step::failure::Cause;
 use crate::tuning::TUNING;
 use crate::{Answer, FunctionId, RequestHash};
 
@@ -89,6 +90,8 @@ pub(super) struct Scratch {
 pub(super) struct MissingInput {
     pub(super) reach: u32,
     is_too_large: bool,
+    /// See [`Run::needs_serial_rows`].
+    needs_serial_rows: bool,
     is_blocked: bool,
     /// It had to guess a result.
     has_guessed: bool,
@@ -108,6 +111,7 @@ impl MissingInput {
         match self {
             Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
+            Self { needs_serial_rows: true, .. } => DeferReason::Failed(Cause::TooLong),
             Self { values, .. } if values.first().is_some_and(|(key, it)| is_awaited(key, *it)) => {
                 DeferReason::AwaitsStore
             }
@@ -234,6 +238,9 @@ impl Attempt {
         let Context { state, runner, policy, diagnostics, stats, .. } = cx;
         let mode = if self.is_suspect { RunMode::NoGuessing } else { mode };
         let is_isolated_retry = self.is_suspect && !self.must_finish;
+        if mode == RunMode::Optimistic {
+            runner.rows = runner.rows.max(Rows::MaybeStale);
+        }
         let run = runner.run(&self.transaction, mode, is_isolated_retry, |key| view(key, state));
         let (now, cost) = (runner.monitor.elapsed(), stats.cost(self.transaction.function));
         let took = now - budget.since;
@@ -249,7 +256,11 @@ impl Attempt {
             );
         }
         if budget.charge(self.budget_key(), now, run.output) {
+            let before = self.transaction.history.time_used;
             self.transaction.use_time(took, &*runner.monitor);
+            if run.needs_serial_rows {
+                self.transaction.refund_time(before);
+            }
             self.is_slow |= policy.note_time(self.budget_key(), took);
             if self.is_slow_itself() {
                 policy.slow_functions.insert(self.transaction.function);
@@ -333,7 +344,8 @@ impl Attempt {
     ) -> bool {
         assert!(!self.is_suspect, "a suspect ran on guessed state");
         let may_guess = cx.runner.may_guess(&self.transaction);
-        cx.runner.is_dry_run = may_guess && scratch.rows.len() > 0;
+        let has_guesses = may_guess && scratch.rows.len() > 0;
+        cx.runner.rows = if has_guesses { Rows::Guessed } else { Rows::MaybeStale };
         let view = &mut |key: &EntityKey, state: &State| {
             scratch.rows.get(key).filter(|_| may_guess).cloned().or_else(|| view(key, state))
         };
@@ -378,6 +390,7 @@ impl Attempt {
         missing.reach = missing.reach.max(reach.sum());
         missing.has_guessed |=
             touches().any(|it| it.is_read && it.copy.is_none() || it.map_reads.has_gap);
+        missing.needs_serial_rows |= run.needs_serial_rows;
         missing.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
         let lacking = run.touches.iter().filter(|(_, touch)| touch.lacks_value);
         missing.values.splice(..0, lacking.map(|(key, touch)| (key.clone(), touch.extent)));

@@ -277,6 +277,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         (stats.checks, visit.was_run) = (stats.checks + 1, true);
         stats.call_time += took * u32::from(!header.order.is_timer());
         match verdict {
+            Verdict::Interrupted => VisitResult::Fails(Cause::TooLong),
             _ if size >> header.allowance > 0 => VisitResult::Fails(Cause::Conflict),
             Verdict::Different => VisitResult::Fails(Cause::Conflict),
             Verdict::Aborted(abort) => {
@@ -329,8 +330,9 @@ impl<'a, 'b> Pass<'a, 'b> {
             || !(is_local || sends_the_same(local, &run, arena, state))
             || !local.attempt.take_events(&mut run, self.cx)
         {
+            let cause = if run.needs_serial_rows { Cause::TooLong } else { Cause::Conflict };
             local.attempt.learn(run, None, &mut MissingInput::default(), self.cx);
-            return Err(Cause::Conflict);
+            return Err(cause);
         }
         let allowance = if is_local { allowance(&run) } else { local.header.allowance };
         local.visits = arena.file(&mut run, self.entities, self.cx);

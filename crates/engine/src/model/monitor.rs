@@ -58,6 +58,10 @@ pub trait Monitor: Send {
     /// From now on the run may be [interrupted](crate::Application::interrupt).
     fn predicted(&self) {}
 
+    /// The running code may have rows or arguments that an earlier transaction then changes, so even correct code
+    /// may not end. That is much rarer than on a guess, so it is interrupted only near its limit.
+    fn may_be_stale(&self) {}
+
     /// Whether the run is to stop. It then has no outcome, whatever its functions make of that.
     fn is_interrupted(&self) -> bool {
         false

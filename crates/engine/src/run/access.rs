@@ -240,6 +240,7 @@ pub(super) struct Blind<'a> {
     /// The hash of its key.
     pub(super) entity: u64,
     pub(super) draws: u64,
+    pub(super) monitor: &'a dyn crate::Monitor,
     pub(super) stack_factor: usize,
 }
 
@@ -251,6 +252,10 @@ impl Blind<'_> {
 }
 
 impl Scope for Blind<'_> {
+    fn is_interrupted(&self) -> bool {
+        self.monitor.is_interrupted()
+    }
+
     fn read(&mut self, _: FieldId) -> Result<Option<Stored<'_>>, Stop> {
         self.needs_entity()
     }

@@ -22,6 +22,8 @@ pub(crate) enum Verdict {
     Different,
     /// It aborted, where the trace has something else.
     Aborted(Box<Abort>),
+    /// It may be slow, or may loop on what no serial run would give it.
+    Interrupted,
 }
 
 #[derive(Debug, PartialEq)]
@@ -65,7 +67,8 @@ pub(super) fn check(
         output: 0,
         is_out_of_stack: false,
         verdict: None,
-        span_clock: is_traced.then_some(&**monitor),
+        monitor: &**monitor,
+        is_traced,
         function: Catalog::MISSING,
         tick: 0,
         recording: Recording::default(),
@@ -101,8 +104,8 @@ struct Check<'a> {
     is_out_of_stack: bool,
     /// Once there is a verdict, the functions that are still running are only unwound.
     verdict: Option<Verdict>,
-    /// Set if the call is traced.
-    span_clock: Option<&'a dyn Monitor>,
+    monitor: &'a dyn Monitor,
+    is_traced: bool,
     /// The running function, and the last tick that the trace has given.
     function: FunctionId,
     tick: u32,
@@ -173,7 +176,8 @@ impl<'a> Check<'a> {
                         Invocation { function, key: self.key.name(), arguments, result_used };
                     let caller = std::mem::replace(&mut self.function, function);
                     self.tick = tick;
-                    let span = self.span_clock.map(|clock| (OpenSpan::begin(tick, clock), clock));
+                    let clock = self.is_traced.then_some(self.monitor);
+                    let span = clock.map(|clock| (OpenSpan::begin(tick, clock), clock));
                     let returned = super::invoke(self.application, invocation, self);
                     if let Some((span, clock)) = span {
                         let span =
@@ -299,6 +303,10 @@ impl Scope for Check<'_> {
             );
             self.recording.push(self.key.hash(), line);
         }
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.monitor.is_interrupted()
     }
 
     fn stack_factor(&self) -> usize {

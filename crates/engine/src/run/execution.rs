@@ -77,7 +77,10 @@ pub(super) fn run(
     let reach = execution.calls + execution.map_reads;
     let outcome = match execution.stop.map_or(returned, Err) {
         _ if execution.runner.monitor.is_interrupted() => {
-            execution.runner.interruptions.note(transaction.request, &execution.run);
+            match execution.runner.has_guessed {
+                true => execution.runner.interruptions.note(transaction.request, &execution.run),
+                false => execution.run.needs_serial_rows = true,
+            }
             None
         }
         Ok(result) => Some(Ok(result)),
@@ -210,7 +213,7 @@ impl Execution<'_, '_> {
                 if let Some((row, of)) = self.runner.predictions.predict(key, function, wants_kept)
                 {
                     (copy, origin) = (Some(WorkingCopy::of(row.clone())), of);
-                    self.runner.monitor.predicted();
+                    self.runner.note_guess();
                 }
             }
             bytes = limits::ENTITY_BYTES + copy.as_ref().map_or(0, |copy| copy.row.small.len());
@@ -346,7 +349,7 @@ impl Execution<'_, '_> {
             return !came_to;
         }
         if !std::mem::replace(&mut self.has_assumed, true) {
-            self.runner.monitor.predicted();
+            self.runner.note_guess();
         }
         true
     }
@@ -359,7 +362,7 @@ impl Execution<'_, '_> {
         if self.guesses > limit || !self.may_guess {
             return Err(Stop::Pending);
         }
-        self.runner.monitor.predicted();
+        self.runner.note_guess();
         Ok(())
     }
 
@@ -429,6 +432,7 @@ impl Execution<'_, '_> {
                     request,
                     entity,
                     draws: 0,
+                    monitor: &*self.runner.monitor,
                     stack_factor,
                 };
                 backoff.run_blind(self.application, invocation, scope);

@@ -69,6 +69,8 @@ pub(crate) struct Run {
     pub(super) reach: u32,
     /// `None` if it needs something that its source lacks, or is optimistic and too large.
     pub(crate) outcome: Option<Outcome>,
+    /// It was interrupted before any guess, so more copies would not help.
+    pub(crate) needs_serial_rows: bool,
     /// The root comes first.
     pub(crate) touches: KeyMap<TouchedEntity>,
     /// What counts towards [`TRANSACTION_BYTES`](crate::limits::TRANSACTION_BYTES), and that limit.

@@ -18,7 +18,7 @@ pub(crate) enum Cause {
     Conflict,
     /// A time budget is exhausted.
     Busy,
-    /// The transaction's own visits have exhausted a time budget.
+    /// The transaction's own visits have exhausted a time budget, or were interrupted.
     TooLong,
     /// A strict function ran after a write that may still fail.
     Exposed,

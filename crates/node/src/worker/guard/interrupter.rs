@@ -2,6 +2,9 @@
 //!
 //! A function that ends on every real state may loop on a predicted row or on a guessed result. Stopping such
 //! a run loses nothing: the engine fetches what it has touched, and runs it again on that.
+//!
+//! It may also loop on real rows that are stale, or do not fit together. Nearly every run may have such rows, and
+//! very few loop on them. So that run gets most of its time first, and is then made again in the serial lane.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -12,9 +15,10 @@ use epochwright_engine::{FunctionId, Running};
 
 use super::CallGuard;
 
-/// A run is stopped once it has used this part of a limit since its last guess.
+/// A run is stopped once it has used this part of a limit since its last guess. One without a guess is
+/// stopped when this part of its time is left.
 const PART: u32 = 4;
-/// For this long afterwards, the function's runs get only one tick of the watchdog after a guess.
+/// For this long afterwards, the function's runs of the same kind get only one tick of the watchdog.
 const IMPATIENCE: Duration = Duration::from_secs(60);
 
 /// What a run has used.
@@ -30,8 +34,8 @@ pub(super) struct Interrupter {
     requests: mpsc::SyncSender<()>,
     /// A run with its number of guesses, and what it had used when that was first seen.
     last_guess: ((u64, u32), Used),
-    /// When a run of each function last used up its part.
-    stopped: BTreeMap<Option<FunctionId>, Instant>,
+    /// When a run of each function last used up its part, with a guess and without.
+    stopped: BTreeMap<(Option<FunctionId>, bool), Instant>,
 }
 
 impl Interrupter {
@@ -46,17 +50,19 @@ impl Interrupter {
     /// Takes each tick of a long run. It asks again and again, since a function may catch what stops it.
     pub(super) fn tick(&mut self, run: u64, Running { function, .. }: Running, used: Used) {
         let guesses = self.guard.guesses.load(Relaxed);
-        if self.last_guess.0 != (run, guesses) || guesses == 0 {
+        let may_stop = guesses > 0 || self.guard.may_be_stale.load(Relaxed);
+        if self.last_guess.0 != (run, guesses) || !may_stop {
             self.last_guess = ((run, guesses), used);
             return;
         }
         let (before, limits) = (self.last_guess.1, self.guard.limits);
-        if used.cpu - before.cpu > *limits.call_time / PART
+        let (kind, parts) = ((function, guesses > 0), if guesses > 0 { 1 } else { PART - 1 });
+        if used.cpu - before.cpu > *limits.call_time / PART * parts
             || used.mib.saturating_sub(before.mib) > limits.call_memory / u64::from(PART)
         {
-            self.stopped.insert(function, Instant::now());
+            self.stopped.insert(kind, Instant::now());
         }
-        if self.stopped.get(&function).is_some_and(|at| at.elapsed() < IMPATIENCE)
+        if self.stopped.get(&kind).is_some_and(|at| at.elapsed() < IMPATIENCE)
             && used.cpu > before.cpu
         {
             self.guard.interrupted.store(run, SeqCst);

@@ -125,6 +125,8 @@ pub(super) struct CallGuard {
     is_looking_ahead: AtomicBool,
     /// How often the run has been [given a guess](Monitor::predicted).
     guesses: AtomicU32,
+    /// See [`Monitor::may_be_stale`].
+    may_be_stale: AtomicBool,
     /// The last run that was told to stop.
     interrupted: AtomicU64,
     charged: charges::Charges,
@@ -164,6 +166,7 @@ impl CallGuard {
             is_looking_ahead: false.into(),
             charged,
             guesses,
+            may_be_stale: AtomicBool::new(false),
             interrupted,
             application,
             has_recovered: false.into(),

@@ -96,6 +96,7 @@ impl Monitor for CallMonitor {
         self.guard.reach.store(0, Relaxed);
         self.guard.is_looking_ahead.store(false, Relaxed);
         self.guard.guesses.store(0, Relaxed);
+        self.guard.may_be_stale.store(false, Relaxed);
         self.guard.slot.enter(self.runs.get(), running);
         IN_APPLICATION.set(true);
     }
@@ -123,6 +124,10 @@ impl Monitor for CallMonitor {
 
     fn predicted(&self) {
         self.guard.guesses.store(self.guard.guesses.load(Relaxed) + 1, Relaxed);
+    }
+
+    fn may_be_stale(&self) {
+        self.guard.may_be_stale.store(true, Relaxed);
     }
 
     fn is_interrupted(&self) -> bool {
