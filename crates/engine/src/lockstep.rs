@@ -23,6 +23,7 @@ pub struct Input {
     pub cool_down: CoolDown,
     pub late_timer_budget: Duration,
     pub is_full: bool,
+    pub huge_write_bytes: Option<usize>,
 }
 
 /// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
@@ -80,6 +81,7 @@ impl Lockstep {
                 cool_down: input.cool_down.clone(),
                 late_timer_budget: input.late_timer_budget,
                 is_full: input.is_full,
+                huge_write_bytes: input.huge_write_bytes,
                 timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));

@@ -79,6 +79,9 @@ const BODIES: &[(&str, Body)] = &[
         scope.write(FieldId(0), &vec![1; length]);
         done(Ok(()))
     }),
+    ("write_elsewhere", |scope, call, entity| {
+        done(call(scope, (&format!("k{entity}"), "write", 3_000_000), entity % 2 == 0).map(drop))
+    }),
     // Comes to just under the limit, and passes it on entering that entity.
     ("nearly", |scope, call, entity| {
         let mut left = TRANSACTION_BYTES - 64 - (ENTITY_BYTES + "root".len() + 1) - "k0".len() - 1;
@@ -250,6 +253,7 @@ struct Cluster {
     decisions: Vec<(RequestHash, QuarantineDecision)>,
     calls: u64,
     is_full: bool,
+    huge_write_bytes: Option<usize>,
 }
 
 fn engines(workers: u16) -> Lockstep {
@@ -289,13 +293,21 @@ impl Cluster {
             decisions: Vec::new(),
             calls: 0,
             is_full: false,
+            huge_write_bytes: None,
         }
     }
 
     fn epoch(&mut self, batch: Option<Batch>) -> Vec<EpochReport> {
         let (shards, decisions) = (vec![Vec::from_iter(batch)], self.decisions.clone());
         let stamp = Stamp { time: self.engines.epoch, seed: 0 };
-        let input = Input { stamp, shards, decisions, is_full: self.is_full, ..Input::default() };
+        let input = Input {
+            stamp,
+            shards,
+            decisions,
+            is_full: self.is_full,
+            huge_write_bytes: self.huge_write_bytes,
+            ..Input::default()
+        };
         let reports = self.engines.run(&input);
         self.log
             .push((Input { replay: Some(reports[0].plan.clone()), ..input }, reports[0].digest));
@@ -544,6 +556,29 @@ fn large_writes_wait_while_too_much_is_unsaved() {
     cluster.is_full = false;
     assert!(answers(&cluster.epoch(None)).values().eq(["0"]));
     cluster.replay(1);
+}
+
+#[test]
+fn an_owner_takes_one_huge_write_in_an_epoch_from_all_lanes_together() {
+    for workers in [1, 3] {
+        let mut cluster = Cluster::new(workers);
+        cluster.huge_write_bytes = Some(2_000_000);
+        let keys = Vec::from_iter((0..36).map(|n| format!("root{n}")));
+        let mut calls = Some(batch(keys.iter().enumerate().map(|(n, key)| match n % 3 {
+            0 => (key.clone(), &**key, "write", "3000000".into()),
+            _ => (key.clone(), &**key, "write_elsewhere", n.to_string()),
+        })));
+        let mut finished = BTreeMap::new();
+        for _ in 0..60 {
+            finished.extend(answers(&cluster.epoch(calls.take())));
+            for engine in &mut cluster.engines.engines {
+                let bytes = engine.take_writes().bytes();
+                assert!(bytes < 4_000_000, "one of {workers} took {bytes}");
+            }
+        }
+        assert!(finished.values().eq(["0"; 36]), "{finished:?}");
+        cluster.replay(2);
+    }
 }
 
 #[test]

@@ -93,6 +93,8 @@ pub(super) struct MissingInput {
     /// See [`Run::needs_serial_rows`].
     needs_serial_rows: bool,
     is_blocked: bool,
+    /// It is not its turn for a [huge write](super::huge_writes).
+    awaits_turn: bool,
     /// It had to guess a result.
     has_guessed: bool,
     /// The entities whose large values it lacks.
@@ -110,6 +112,7 @@ impl MissingInput {
     ) -> DeferReason {
         match self {
             Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
+            Self { awaits_turn: true, .. } => DeferReason::AwaitsStore,
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
             Self { needs_serial_rows: true, .. } => DeferReason::Failed(Cause::TooLong),
             Self { values, .. } if values.first().is_some_and(|(key, it)| is_awaited(key, *it)) => {
@@ -284,6 +287,21 @@ impl Attempt {
         !self.is_blocked
     }
 
+    /// False if the run has made a [huge write](super::huge_writes) that must wait.
+    pub(super) fn has_turn(&mut self, run: &Run, cx: &mut Context) -> bool {
+        if !cx.policy.huge_writes.is_huge(run.output) || run.aborted() {
+            return true;
+        }
+        if self.transaction.order.lane() == Lane::Serial {
+            // The entities of every sublane may have one owner.
+            policy::ask_for_whole_lane(&mut self.transaction);
+            if cx.directives.sublanes.is_divided() {
+                return false;
+            }
+        }
+        cx.policy.huge_writes.admits(self.transaction.order, run.output)
+    }
+
     /// Runs it to its end, or else finds out what it will need.
     pub(super) fn try_run(
         &mut self,
@@ -293,6 +311,10 @@ impl Attempt {
         budget: &mut Budget,
         cx: &mut Context,
     ) -> Result<Run, MissingInput> {
+        if let Some(footprint) = cx.policy.huge_writes.keeps_waiting(self.name()) {
+            self.footprint = footprint;
+            return Err(MissingInput { awaits_turn: true, ..MissingInput::default() });
+        }
         self.footprint = Footprint::default();
         let may_dry_run = !self.is_suspect && scratch.rows.len() > 0;
         let kind = (self.transaction.root.hash(), self.transaction.function);
@@ -313,6 +335,11 @@ impl Attempt {
                 self.is_blocked = run.touches.iter().all(|(_, it)| it.origin == Origin::Source);
                 self.learn(run, None, &mut missing, cx);
                 return Err(MissingInput { is_blocked: self.is_blocked, ..missing });
+            }
+            if !self.has_turn(&run, cx) {
+                self.learn(run, None, &mut missing, cx);
+                cx.policy.huge_writes.note_waiting(self.transaction.request, &self.footprint);
+                return Err(MissingInput { awaits_turn: true, ..missing });
             }
             self.footprint = Footprint::default();
             if policy::needs_hints(&self.transaction) {

@@ -54,6 +54,7 @@ mod escrow;
 mod failures;
 mod grantor;
 mod groups;
+mod huge_writes;
 mod loans;
 mod optimistic;
 mod pass;
@@ -402,7 +403,7 @@ impl Commit {
         message_batches: &'a [PeerBatch],
         cx: &mut Context,
     ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>, Spans<'a>)> {
-        let mut peeks = Vec::new();
+        let (mut peeks, mut returned) = (Vec::new(), 0);
         let (is_replay, mut room) = (cx.directives.is_replay(), ReplayRoom::new(cx.state));
         let (mut visits, mut groups, mut loans) = (Vec::new(), Vec::new(), Loans::default());
         for (from, message) in messages(message_batches) {
@@ -428,10 +429,16 @@ impl Commit {
                 }
                 Message::Peek(lane, key, spans) => peeks.push((from, lane, key, spans)),
                 Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
-                Message::Return(key, row) => self.entities.replace(key, &row, cx.state),
+                Message::Return(key, row) => {
+                    returned += row.bytes();
+                    self.entities.replace(key, &row, cx.state);
+                }
                 Message::Unfinished(packed) => self.serial.enqueue(&packed, cx),
                 Message::Offer(_) | Message::Await(..) => {}
             }
+        }
+        if cx.policy.huge_writes.is_huge(returned) {
+            cx.policy.huge_writes.close();
         }
         self.optimistic.receive(&visits, &mut self.entities, cx.state);
         self.optimistic.receive_groups(&groups, &mut self.entities, cx.state);

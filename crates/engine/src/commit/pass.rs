@@ -169,6 +169,12 @@ impl<'a, 'b> Pass<'a, 'b> {
         if let Some(cause) = against.filter(|cause| *cause > Cause::Aborts) {
             return self.defer_or_shed(local, cause, arena);
         }
+        if self.cx.policy.huge_writes.has_displaced(order) {
+            if !local.sent.is_empty() {
+                self.announce(&local.header, Cause::Busy, local.attempt.transaction.function);
+            }
+            return self.defer_or_shed(local, Cause::Busy, arena);
+        }
         if against.is_some() && order.lane() == Lane::Retry && local.attempt.footprint.bytes() == 0
         {
             arena.add_footprint(local, self.entities);
@@ -287,6 +293,12 @@ impl<'a, 'b> Pass<'a, 'b> {
             Verdict::Same if self.cx.policy.holds_back(copy.removed_bytes, output) => {
                 VisitResult::Fails(Cause::Busy)
             }
+            // In the serial lane it waits without running again.
+            Verdict::Same
+                if !header.aborted && !self.cx.policy.huge_writes.admits(header.order, output) =>
+            {
+                VisitResult::Fails(Cause::TooLong)
+            }
             Verdict::Same => self.mark_valid(visit, copy.row),
         }
     }
@@ -329,6 +341,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         if run.outcome.is_none()
             || !(is_local || sends_the_same(local, &run, arena, state))
             || !local.attempt.take_events(&mut run, self.cx)
+            || !local.attempt.has_turn(&run, self.cx)
         {
             let cause = if run.needs_serial_rows { Cause::TooLong } else { Cause::Conflict };
             local.attempt.learn(run, None, &mut MissingInput::default(), self.cx);

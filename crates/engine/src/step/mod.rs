@@ -56,6 +56,8 @@ pub struct EpochInput {
     pub is_early: bool,
     /// Some worker holds too much that no checkpoint has yet, so large changes wait. A replay ignores it.
     pub is_full: bool,
+    /// This worker takes only one transaction that writes more. A replay ignores it.
+    pub huge_write_bytes: Option<usize>,
 }
 
 /// What every worker must know after a step.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::EpochReport;
+use epochwright_engine::{EpochReport, limits};
 
 use super::carryover::Carryover;
 use super::status::EpochStatus;
@@ -64,6 +64,12 @@ impl Admission {
             && (cx.history.checkpoint().is_some() || !cx.settings.awaits_first_checkpoint)
             && self.deferred <= MAX_DEFERRED
             && cx.now.elapsed >= self.began
+    }
+
+    /// A transaction that writes more is not bounded well enough by stopping the input. One that only stores
+    /// its arguments always is.
+    pub(super) fn huge_write_bytes(cx: &Context) -> usize {
+        (cx.settings.unsaved_bytes / 4).max(2 * limits::VALUE_BYTES + (1 << 20))
     }
 
     /// Whether this worker has stopped input for a reason that is gone. Only an epoch can say so.

@@ -1,0 +1,73 @@
+//! A worker takes one *huge write* in an epoch, and none while any worker has too much unsaved.
+//!
+//! A small call can write tens of megabytes, so pausing the input does not bound those. Each is then in the
+//! state, in an output and in a checkpoint at once, and a recovery reads an output whole.
+//!
+//! The oldest transaction gets the turn. Only a run shows that a write is huge, so one that has to wait is
+//! remembered, and does not run again before its turn. The plan records who waited, so a replay has no such rule.
+
+use std::collections::BTreeMap;
+
+use crate::RequestHash;
+use crate::model::transaction::Order;
+use crate::run::Footprint;
+
+#[derive(Default)]
+pub(crate) struct HugeWrites {
+    /// See [`EpochInput::huge_write_bytes`](crate::EpochInput::huge_write_bytes).
+    bytes: Option<usize>,
+    /// Whose turn it is.
+    turn: Option<Order>,
+    /// Those that had the turn until an older one came.
+    displaced: Vec<Order>,
+    /// The requests that have waited in this epoch and in the last, with the entities that each needs.
+    waiting: [BTreeMap<RequestHash, Footprint>; 2],
+}
+
+impl HugeWrites {
+    pub(crate) fn begin_epoch(&mut self, bytes: Option<usize>) {
+        let last = bytes.map(|_| std::mem::take(&mut self.waiting[0])).unwrap_or_default();
+        *self = Self { bytes, waiting: [BTreeMap::new(), last], ..Self::default() };
+    }
+
+    /// Gives nobody a turn in this epoch.
+    pub(crate) fn close(&mut self) {
+        self.take_turn(Order(i64::MIN));
+    }
+
+    #[inline]
+    pub(super) fn is_huge(&self, output: usize) -> bool {
+        self.bytes.is_some_and(|bytes| output > bytes)
+    }
+
+    /// Whether a run or a check with this output may count.
+    #[inline]
+    pub(super) fn admits(&mut self, order: Order, output: usize) -> bool {
+        !self.is_huge(output) || self.take_turn(order)
+    }
+
+    #[inline]
+    pub(super) fn has_displaced(&self, order: Order) -> bool {
+        self.displaced.contains(&order)
+    }
+
+    pub(super) fn note_waiting(&mut self, request: RequestHash, footprint: &Footprint) {
+        self.waiting[0].insert(request, footprint.clone());
+    }
+
+    /// The footprint of a transaction that has waited, if it must wait again.
+    #[inline]
+    pub(super) fn keeps_waiting(
+        &mut self,
+        (order, request): (Order, RequestHash),
+    ) -> Option<Footprint> {
+        let footprint = self.waiting[1].remove(&request).filter(|_| !self.take_turn(order))?;
+        self.note_waiting(request, &footprint);
+        Some(footprint)
+    }
+
+    fn take_turn(&mut self, order: Order) -> bool {
+        self.displaced.extend(self.turn.take_if(|other| order < *other));
+        *self.turn.get_or_insert(order) == order
+    }
+}
