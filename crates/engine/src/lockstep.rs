@@ -22,6 +22,7 @@ pub struct Input {
     pub decisions: Vec<(RequestHash, QuarantineDecision)>,
     pub cool_down: CoolDown,
     pub late_timer_budget: Duration,
+    pub continues_burst: bool,
     pub is_full: bool,
     pub huge_write_bytes: Option<usize>,
 }
@@ -80,6 +81,7 @@ impl Lockstep {
                 decisions: input.decisions.clone(),
                 cool_down: input.cool_down.clone(),
                 late_timer_budget: input.late_timer_budget,
+                continues_burst: input.continues_burst,
                 is_full: input.is_full,
                 huge_write_bytes: input.huge_write_bytes,
                 timer_budget: TIMER_BUDGET,

@@ -79,6 +79,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         free_bytes: 2 << 10,
         time_per_byte: Duration::from_nanos(1),
         per_entity: Duration::from_millis(6),
+        passing: Duration::from_millis(1),
         per_function: Duration::from_millis(24),
         max_backlog: Duration::from_millis(250),
         max_burst: Duration::from_secs(4),
@@ -327,6 +328,8 @@ pub(crate) struct Budget {
     pub(crate) time_per_byte: Duration,
     /// The budget of one entity. It bounds how long a slow entity delays all other calls.
     pub(crate) per_entity: Duration,
+    /// Each function may spend this much on an entity, whatever the others have spent there.
+    pub(crate) passing: Duration,
     /// The budget of one function in one lane. It bounds a step however many keys are slow.
     pub(crate) per_function: Duration,
     /// Calls are shed once this much work waits for one account, which bounds their latency.

@@ -64,6 +64,7 @@ pub struct EpochSizer {
     other_calls: f64,
     excess: f64,
     queued: u64,
+    is_spreading_burst: bool,
     /// Over the same time: the seconds spent on each function, and the most of those.
     spent: BTreeMap<Flow, f64>,
     most_spent: f64,
@@ -154,6 +155,8 @@ impl EpochSizer {
         // Uneven work also makes workers wait, and grows with the epoch. So this rises only slowly.
         let wait = (wait - transfer).min(usual.as_secs_f64());
         self.wait = wait + (self.wait - wait) * if wait < self.wait { 0.5 } else { kept.sqrt() };
+        self.is_spreading_burst =
+            usage.queued < self.queued || self.queued == 0 && usage.queued > 0;
         let growth = usage.queued as f64 - std::mem::replace(&mut self.queued, usage.queued) as f64;
         self.served = self.served * kept + (usage.started - usage.other_calls) as f64;
         self.other_calls = self.other_calls * kept + usage.other_calls as f64;
@@ -178,6 +181,11 @@ impl EpochSizer {
     /// The usual time of an epoch that is not work.
     pub fn wait(&self) -> Duration {
         Duration::from_secs_f64(self.wait)
+    }
+
+    /// Whether the readers' queues have only just formed, or are shrinking.
+    pub fn is_spreading_burst(&self) -> bool {
+        self.is_spreading_burst
     }
 
     /// Completes this worker's part of the last epoch's usage.

@@ -4,12 +4,14 @@
 //! function in its lane. Work for an exhausted account waits for a later epoch, or is shed if too
 //! much is waiting. So a slow entity delays no other entity, a slow function delays no other
 //! function, and a function's backlog does not even delay its own new calls. However many keys
-//! there are, the functions' budgets bound a step.
+//! there are, the functions' budgets bound a step. A function that has used little of an entity's account
+//! passes those that have exhausted it.
 //!
 //! A backlog is kept short, since later calls wait behind it. But a *burst*, which came within a few epochs,
 //! may keep a long one, or each time that its client sent it again would finish only a few more calls.
 //! Later calls then have a backlog of their own, and half of the budget. If they fill that backlog too, this
-//! is no burst but an overload, and all that is beyond the short backlog is shed.
+//! is no burst but an overload, and all that is beyond the short backlog is shed. The epochs over which
+//! a reader spreads one large batch count as one.
 //!
 //! The oldest transaction always finds its accounts unused. If its own visits then exhaust one,
 //! waiting cannot help, so it moves to the serial lane, where it needs only one run.
@@ -24,7 +26,7 @@
 //! Runs that end in a wait are not counted, since the
 //! wait is not the call's fault, and has a limit of its own after which the call is only shed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::model::transaction::{Lane, Order, Transaction};
@@ -87,10 +89,6 @@ struct Limits {
 }
 
 impl BudgetKey {
-    fn came_with(self, age: u32) -> bool {
-        self.order.age().abs_diff(age) < TUNING.budget.burst_epochs
-    }
-
     fn accounts(self, limits: Limits) -> [(Name, Duration); 2] {
         let function = Name::Function(self.function, self.order.lane());
         let least = if self.order.is_timer() { limits.for_timers } else { Duration::ZERO };
@@ -106,6 +104,7 @@ struct Account {
     /// has been charged.
     first: Option<Order>,
     spent: Duration,
+    spent_by: BTreeMap<FunctionId, Duration>,
     /// Unlike time, these are never due to a thread that was preempted.
     bytes: usize,
     /// The two largest charges, largest first.
@@ -113,7 +112,7 @@ struct Account {
     charged: u32,
     free: u32,
     waiting: u32,
-    /// The last of those that came within a few epochs: the age of the first, and their number.
+    /// The last of those that came within a few epochs: the [arrival](Backlogs::arrival) of the first, and their number.
     together: Option<(u32, u32)>,
     burst: Option<Burst>,
 }
@@ -122,7 +121,7 @@ struct Account {
 #[derive(Default)]
 struct Burst {
     /// That of the first.
-    age: u32,
+    arrival: u32,
     functions: BTreeSet<FunctionId>,
     /// Some of them have not been shed.
     is_kept: bool,
@@ -138,14 +137,29 @@ pub(crate) struct Backlogs {
     bursts: BTreeMap<FunctionId, u32>,
     /// The accounts that a burst shares with later calls.
     shared: BTreeMap<Name, u32>,
+    /// By age.
+    arrivals: VecDeque<u32>,
+}
+
+fn came_together(a: u32, b: u32) -> bool {
+    a.abs_diff(b) < TUNING.budget.burst_epochs
 }
 
 impl Backlogs {
-    pub(super) fn count_epoch(&mut self) {
+    pub(super) fn count_epoch(&mut self, continues_burst: bool) {
+        let last = self.arrivals.front().copied().unwrap_or(0);
+        self.arrivals.truncate(2 * usize::from(TUNING.max_store_waits));
+        self.arrivals.push_front(last.wrapping_add(u32::from(!continues_burst)));
         let lasts = |left: &mut u32| std::mem::replace(left, *left - 1) > 1;
         self.overloads.retain(|_, left| lasts(left));
         self.bursts.retain(|_, left| lasts(left));
         self.shared.retain(|_, left| lasts(left));
+    }
+
+    /// How many epochs ago it came, without those that only continued a burst.
+    fn arrival(&self, order: Order) -> u32 {
+        let both = self.arrivals.front().zip(self.arrivals.get(order.age() as usize));
+        both.map_or(order.age(), |(now, then)| now.wrapping_sub(*then))
     }
 
     pub(super) fn has_burst(&self, function: FunctionId) -> bool {
@@ -156,9 +170,10 @@ impl Backlogs {
 impl Account {
     /// Adds a call to the backlog. Returns false if it is to be shed instead.
     fn queue(&mut self, call: BudgetKey, backlogs: Option<&mut Backlogs>) -> bool {
-        let together = self.together.filter(|(age, _)| call.came_with(*age));
-        let (age, others) = together.unwrap_or((call.order.age(), 0));
-        (self.waiting, self.together) = (self.waiting + 1, Some((age, others + 1)));
+        let arrival = backlogs.as_ref().map_or(0, |it| it.arrival(call.order));
+        let together = self.together.filter(|(first, _)| came_together(*first, arrival));
+        let (first, others) = together.unwrap_or((arrival, 0));
+        (self.waiting, self.together) = (self.waiting + 1, Some((first, others + 1)));
         // The longest calls may have been preempted, and must not get all others shed.
         let rest = self.spent - self.longest.iter().sum::<Duration>();
         let backlog = rest / self.charged.saturating_sub(2).max(1) * self.waiting;
@@ -166,7 +181,7 @@ impl Account {
             return true;
         }
         let Some(Backlogs { overloads, bursts, .. }) = backlogs else { return false };
-        let burst = self.burst.get_or_insert(Burst { age: call.order.age(), ..Burst::default() });
+        let burst = self.burst.get_or_insert(Burst { arrival, ..Burst::default() });
         burst.functions.insert(call.function);
         let has_piled_up = !burst.is_kept && 2 * (others + 1) < self.waiting;
         if has_piled_up || burst.is_overtaken || overloads.contains_key(&call.function) {
@@ -182,11 +197,11 @@ impl Account {
     }
 
     /// Starts another backlog, if this is the first call that is no part of a waiting burst.
-    fn lets_overtake(&mut self, call: BudgetKey) -> bool {
+    fn lets_overtake(&mut self, arrival: u32) -> bool {
         let burst = self
             .burst
             .as_mut()
-            .filter(|it| it.is_kept && !it.is_overtaken && !call.came_with(it.age));
+            .filter(|it| it.is_kept && !it.is_overtaken && !came_together(it.arrival, arrival));
         burst.map(|it| (it.is_overtaken, self.waiting) = (true, 0)).is_some()
     }
 
@@ -276,6 +291,7 @@ impl Budget {
                 let account = self.accounts.entry(name).or_default();
                 account.first.get_or_insert(budget_key.order);
                 account.spent += cost;
+                *account.spent_by.entry(budget_key.function).or_default() += cost;
                 account.bytes += bytes as usize;
                 let [first, second] = account.longest;
                 account.longest = [first.max(cost), second.max(first.min(cost))];
@@ -317,8 +333,11 @@ impl Budget {
         let mut verdict = Ok(());
         for (name, budget) in self.shares(budget_key) {
             let Some(account) = self.accounts.get_mut(&name) else { continue };
+            if account.spent_by.get(&budget_key.function) < Some(&TUNING.budget.passing) {
+                continue;
+            }
             if let Some(backlogs) = backlogs.as_deref_mut()
-                && account.lets_overtake(budget_key)
+                && account.lets_overtake(backlogs.arrival(budget_key.order))
             {
                 backlogs.shared.insert(name, TUNING.budget.burst_epochs);
                 if self.shared.contains(&name) {

@@ -54,6 +54,8 @@ pub struct EpochInput {
     pub wait: Duration,
     /// Epochs follow each other so quickly that this one does not count as a wait for the store.
     pub is_early: bool,
+    /// Its new calls have waited at their readers, and mostly came with those of the epoch before.
+    pub continues_burst: bool,
     /// Some worker holds too much that no checkpoint has yet, so large changes wait. A replay ignores it.
     pub is_full: bool,
     /// This worker takes only one transaction that writes more. A replay ignores it.

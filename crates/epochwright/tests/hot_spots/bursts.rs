@@ -43,12 +43,23 @@ fn a_lasting_overload_keeps_only_a_short_backlog() {
     cluster.finish();
 }
 
-/// A known issue: see journal/bugs/B37.md.
 #[test]
-#[should_panic = "some were shed"]
+fn a_cheap_function_passes_a_burst_at_its_key_from_the_start() {
+    let mut cluster = Cluster::of(2);
+    (0..1000).for_each(|_| _ = cluster.send("hot", "work", SLOW));
+    for epoch in 1..10 {
+        let cheap = cluster.send("hot", "name", r#"{"bytes":1}"#);
+        cluster.epoch();
+        assert_eq!(cluster.replies.get(&cheap).map(|it| (it.0.is_ok(), it.1)), Some((true, epoch)));
+    }
+    cluster.finish();
+}
+
+#[test]
 fn a_burst_that_is_admitted_over_many_epochs_finishes_too() {
     let mut cluster = Cluster::of(2);
-    for _ in 0..20 {
+    for epoch in 0..20 {
+        cluster.continues_burst = epoch > 1;
         (0..50).for_each(|_| _ = cluster.send("hot", "work", SLOW));
         cluster.epoch();
     }

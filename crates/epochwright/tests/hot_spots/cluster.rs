@@ -21,6 +21,7 @@ pub(crate) struct Cluster {
     pub(crate) engines: Lockstep,
     writer: BatchWriter,
     pub(crate) decisions: Vec<(RequestHash, QuarantineDecision)>,
+    pub(crate) continues_burst: bool,
     tickets: u64,
     pub(crate) replies: BTreeMap<u64, Final>,
     log: Vec<(Input, u64)>,
@@ -51,6 +52,7 @@ impl Cluster {
             engines,
             writer,
             decisions,
+            continues_burst: false,
             tickets: 0,
             replies,
             log,
@@ -88,7 +90,12 @@ impl Cluster {
         let batch = Batch::verify(batch.into()).unwrap();
         let has_new_calls = batch.requests().next().is_some();
         let shards = vec![vec![batch]];
-        let mut input = Input { shards, decisions: self.decisions.clone(), ..Input::default() };
+        let mut input = Input {
+            shards,
+            decisions: self.decisions.clone(),
+            continues_burst: self.continues_burst,
+            ..Input::default()
+        };
         let (mut since, mut slowest) = (CLOCK.get(), Duration::ZERO);
         let last = self.engines.engines.len() - 1;
         self.took = Duration::ZERO;
