@@ -20,6 +20,7 @@ BUGS = [
     Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
+    Bug("B20", "timers-wait-for-a-refused-topic.py"),
     Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
     Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),

@@ -1,4 +1,4 @@
-"""The application of the scripts for H15 and B5."""
+"""The application of the scripts for H15, B5 and B20."""
 from datetime import timedelta
 
 from epochwright import Entity, internal, read_only
@@ -10,6 +10,13 @@ class Clock(Entity):
     def plan(self, topics: list[str]) -> None:
         for topic in topics:
             self.after(timedelta(0)).tick(topic)
+
+    def flood(self, topic: str, events: int) -> None:
+        for _ in range(events):
+            self.emit(topic, "x" * 500_000)
+
+    def flood_later(self, topic: str, events: int) -> None:
+        self.after(timedelta(0)).flood(topic, events)
 
     @internal
     def tick(self, topic: str) -> None:

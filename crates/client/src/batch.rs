@@ -33,8 +33,8 @@ impl PendingCall {
     }
 
     fn accepts(&self, reply: &Reply) -> bool {
-        let is_overloaded = || reply.error.as_ref().is_some_and(|it| it.code == "overloaded");
-        reply.outcome != Outcome::Retry || (self.call.yields_to_overload && is_overloaded())
+        let code = reply.error.as_ref().map(|it| &*it.code);
+        reply.outcome != Outcome::Retry || (code.is_some() && code == self.call.yields_to)
     }
 
     fn finish(self, reply: Reply) {

@@ -19,7 +19,8 @@ pub struct Call {
     rest: Vec<u8>,
     pub(crate) traceparent: Option<String>,
     pub(crate) is_read: bool,
-    pub(crate) yields_to_overload: bool,
+    /// A `retry` with this code is its reply.
+    pub(crate) yields_to: Option<&'static str>,
 }
 
 #[derive(Serialize)]
@@ -59,7 +60,7 @@ impl Call {
             id: random_id(),
             rest: rest.into_bytes(),
             traceparent: None,
-            yields_to_overload: false,
+            yields_to: None,
             is_read: false,
         })
     }
@@ -81,7 +82,14 @@ impl Call {
     /// reply. As after any `retry`, the call may still take effect.
     #[must_use]
     pub fn unless_overloaded(self) -> Self {
-        Self { yields_to_overload: true, ..self }
+        Self { yields_to: Some("overloaded"), ..self }
+    }
+
+    /// The same for `unavailable`. Runners use it.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn unless_unavailable(self) -> Self {
+        Self { yields_to: Some("unavailable"), ..self }
     }
 
     /// Makes the call's ID expire after `lifetime`, by this machine's clock. After that

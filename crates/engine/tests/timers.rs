@@ -225,7 +225,8 @@ impl Application for Scheduler {
             "emit" if invocation.key.contains("blocked") => {
                 let millis = invocation.key.contains("slowly").into();
                 CLOCK.set(CLOCK.get() + Duration::from_millis(millis));
-                scope.emit("blocked", b"1");
+                let bytes = if invocation.key.contains("much") { 4000 } else { 1 };
+                scope.emit("blocked", &vec![b'1'; bytes]);
                 0
             }
             "emit" if invocation.key.contains("aborts") => {
@@ -273,10 +274,17 @@ fn timers_that_emit_to_a_blocked_topic_delay_no_others_and_run_once_it_is_unbloc
     const STUCK: usize = 20_000;
     const EPOCH_MICROS: u64 = 10_000;
     let application = Scheduler::with(&["set", "emit"]);
-    for (stuck_key, topic) in [("emit blocked", "blocked"), ("emit aborts", "failed_timers")] {
+    let usual = Retention::default().blocked_event_bytes;
+    // Each with the number of stuck timers that the reserve lets run.
+    for (stuck_key, topic, reserve, on_reserve) in [
+        ("emit blocked", "blocked", 0, 0..=0),
+        ("emit blocked", "blocked", usual, STUCK..=STUCK),
+        ("emit blocked much", "blocked", usual, 4000..=usual / 4000),
+        ("emit aborts", "failed_timers", usual, 0..=0),
+    ] {
         let (mut first, mut replay) =
             (cluster(&application, 2, None), cluster(&application, 3, None));
-        leave_reserve(&mut first, 0);
+        leave_reserve(&mut first, reserve);
         // Returns how many timers ran.
         let mut run = |is_blocked: bool, calls: &[Call]| {
             for engine in &mut first.engines {
@@ -291,14 +299,17 @@ fn timers_that_emit_to_a_blocked_topic_delay_no_others_and_run_once_it_is_unbloc
             assert_eq!(RUNS.take().len(), runs.len());
             runs.len()
         };
-        run(true, &[set(stuck_key, "1000"); STUCK / 1000]);
+        let mut early = run(true, &[set(stuck_key, "1000"); STUCK / 1000]);
         let keys = Vec::from_iter((0..10).map(|n| format!("emit {n}")));
         let healthy = Vec::from_iter(keys.iter().map(|key| set(key, "1")));
         for _ in 0..2 {
             let second = (0..100).map(|epoch| run(true, if epoch == 0 { &healthy } else { &[] }));
-            assert_eq!(second.sum::<usize>(), healthy.len(), "{topic}");
+            HEALTHY_RUNS.set(0);
+            early += second.sum::<usize>() - healthy.len();
+            assert_eq!(HEALTHY_RUNS.get(), 2 * healthy.len(), "{stuck_key}, with the replay");
         }
-        assert_eq!((0..200).map(|_| run(false, &[])).sum::<usize>(), STUCK, "{topic}");
+        assert!(on_reserve.contains(&early), "{stuck_key}: {early}");
+        assert_eq!((0..200).map(|_| run(false, &[])).sum::<usize>(), STUCK - early, "{stuck_key}");
         assert_eq!(next_timer(&first), None);
     }
 }

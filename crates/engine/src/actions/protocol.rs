@@ -70,6 +70,10 @@ pub struct Report {
     /// The time of the backup that the cluster was restored from, in milliseconds since 1970, or else 0. The lost
     /// cluster may have tried the actions that are no newer. The runner learns it after its claim, unless it has a result.
     pub restored: u64,
+    /// This same report was refused for now, as it is if the continuation emits to a blocked topic. So the outcome
+    /// is only stored, which frees its slot, and a later claim calls the continuation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub continues_later: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

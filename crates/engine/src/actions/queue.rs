@@ -17,6 +17,8 @@ const CLAIM_ACTIONS: u32 = 500;
 const CLAIM_BYTES: usize = 1 << 20;
 /// Doubling stops here, unless the first backoff is longer.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
+/// A continuation that was refused is tried again after a quarter of its action's age, within these bounds.
+const CONTINUATION_PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(15)];
 
 /// The running entity, as one of an action's queues.
 pub(super) struct Queue<'a> {
@@ -106,7 +108,7 @@ impl Queue<'_> {
     }
 
     pub(super) fn report(&mut self, report: Report) -> Result<Reported, Stop> {
-        let Report { id, lease, ending, aborted, restored } = report;
+        let Report { id, lease, ending, aborted, restored, continues_later } = report;
         let Some(mut record) = self.take(&id)? else { return Ok(Reported::Gone) };
         if !matches!(record.state, State::Running { lease: held, .. } if held == lease) {
             // A result is true however late it comes. Any other ending has been taken for unknown.
@@ -121,6 +123,13 @@ impl Queue<'_> {
         self.end_attempt(&mut record, ending);
         let reported = match (&record.outcome, aborted) {
             (None, _) => Reported::Waiting,
+            (Some(_), None) if continues_later => {
+                let now = self.scope.now();
+                let [least, most] = CONTINUATION_PAUSES.map(micros);
+                let pause = (now.saturating_sub(record.started) / 4).clamp(least, most);
+                record.state = State::Waiting { due: now + pause };
+                Reported::Waiting
+            }
             (Some(_), None) => self.resume(&record)?,
             (Some(outcome), Some(abort)) => {
                 let is_first = record.aborted.is_none();

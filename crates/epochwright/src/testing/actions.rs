@@ -83,7 +83,8 @@ impl Cluster {
         lease: u64,
         ending: Ending,
     ) -> Result<Reported, Function> {
-        let mut report = Report { id, lease, ending, aborted: None, restored: 0 };
+        let mut report =
+            Report { id, lease, ending, aborted: None, restored: 0, continues_later: false };
         Ok(match self.ask(queue, "report", &report)? {
             Ok(reported) => reported,
             Err(abort) => {

@@ -2,6 +2,7 @@
 //!
 //! It asks with a read whether anything is due, so an idle runner adds nothing to the log.
 
+use std::convert::identity;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -85,7 +86,7 @@ impl Queue {
             && !stopping.is_cancelled()
         {
             let claimed = Arc::new(Claimed { sent: Instant::now(), restored: OnceCell::new() });
-            let leases: Vec<Lease> = self.call("claim", &claim).await?;
+            let leases: Vec<Lease> = self.call("claim", &claim, identity).await?;
             let is_last = leases.len() < claim.limit as usize;
             for lease in leases {
                 tasks.spawn(self.clone().carry_out(lease, claimed.clone()));
@@ -119,7 +120,8 @@ impl Queue {
             }
             _ => 0,
         };
-        self.report(Report { id, lease, ending, aborted: None, restored }).await;
+        self.report(Report { id, lease, ending, aborted: None, restored, continues_later: false })
+            .await;
         self.reported.notify_one();
     }
 
@@ -176,7 +178,9 @@ impl Queue {
         let (metrics, name) = (&self.runner.metrics, &self.action.name);
         loop {
             let id = &report.id;
-            match self.call("report", &report).await {
+            let continues = report.aborted.is_none() && !report.continues_later;
+            let prepare = if continues { Call::unless_unavailable } else { identity };
+            match self.call("report", &report, prepare).await {
                 Ok(Reported::Stuck) => {
                     return tracing::warn!("{name} {id} is stuck; see `actions list --stuck`");
                 }
@@ -185,6 +189,7 @@ impl Queue {
                     metrics.continuation_aborted(name);
                     report.aborted = Some(Problem::new(&abort.code, &abort.message));
                 }
+                Err(Error::Unknown { .. }) if continues => report.continues_later = true,
                 Err(error @ Error::Unknown { .. }) => {
                     metrics.warn(format_args!("cannot report on {name} {id} yet: {error}"));
                     sleep(TUNING.actions.error_pause).await;
@@ -202,9 +207,10 @@ impl Queue {
         &self,
         function: &str,
         arguments: &impl Serialize,
+        prepare: fn(Call) -> Call,
     ) -> Result<T, Error> {
         let client = &self.runner.client;
-        let call: Call = client.prepare(TYPE, &self.key, function, arguments)?;
+        let call = prepare(client.prepare(TYPE, &self.key, function, arguments)?);
         self.runner.calls.send(client, call).await
     }
 }

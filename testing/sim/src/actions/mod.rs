@@ -227,7 +227,14 @@ impl Account {
             Some(attempt) => self.attempt(attempt, until).await,
             None => Ending::Skipped,
         };
-        let mut report = Report { id: id.clone(), lease, ending, aborted: None, restored: 0 };
+        let mut report = Report {
+            id: id.clone(),
+            lease,
+            ending,
+            aborted: None,
+            restored: 0,
+            continues_later: false,
+        };
         while !mishap().await {
             let is_late = is_replaced();
             match self.call([TYPE, &queue, "report"], &report).await {
