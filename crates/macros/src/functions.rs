@@ -5,9 +5,7 @@ use quote::{format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::visit_mut::VisitMut;
-use syn::{
-    Error, Expr, ImplItem, ImplItemFn, ItemImpl, PathArguments, ReturnType, Stmt, Type, parse_quote,
-};
+use syn::{Error, Expr, ImplItem, ImplItemFn, ItemImpl, ReturnType, Stmt, Type, parse_quote};
 
 use crate::body;
 use crate::signature::{Parameter, Signature, declared_or_not, is_same, last_segment};
@@ -73,19 +71,21 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
 
 /// Keeps a method's abort from a caller that has reached it through `self`, and could ignore it.
 fn make_aborts_final(method: &mut ImplItemFn, function: Option<&Signature>) {
-    let body = &method.block;
-    if function.map_or_else(|| is_fallible_helper(&method.sig), |it| it.returns_result) {
-        let call = quote!(::epochwright::glue::fallible_method(move || #body));
+    let (body, output) = (&method.block, &method.sig.output);
+    if function.is_some_and(|it| it.returns_result) {
+        let call = quote!(::epochwright::glue::fallible_method(move || #output #body));
         method.block.stmts = vec![Stmt::Expr(Expr::Verbatim(call), None)];
     } else if function.is_some() {
         method.block.stmts.insert(0, parse_quote!(::epochwright::glue::begin_method();));
-    } else if let ReturnType::Type(_, returned) = &method.sig.output
-        && last_segment(returned).is_some()
-        && !crate::value::mentions(returned, "impl")
+    } else if let ReturnType::Type(_, returned) = output
+        && last_segment(returned)
+            .is_some_and(|it| it.ident == "Result" || !crate::value::mentions(returned, "impl"))
         && method.sig.receiver().is_some()
         && method.sig.constness.is_none()
         && method.sig.asyncness.is_none()
     {
+        let mut returned = returned.clone();
+        InferImpls.visit_type_mut(&mut returned);
         // Only the compiler knows whether that type is another name for a `Result`.
         let call = quote!({
             use ::epochwright::glue::CannotAbort as _;
@@ -96,18 +96,16 @@ fn make_aborts_final(method: &mut ImplItemFn, function: Option<&Signature>) {
     }
 }
 
-/// Whether it takes `self`, and returns a `Result<T>` or a `Result<T, Error>`.
-fn is_fallible_helper(helper: &syn::Signature) -> bool {
-    let ReturnType::Type(_, returned) = &helper.output else { return false };
-    let result = last_segment(returned).filter(|it| it.ident == "Result");
-    let Some(PathArguments::AngleBracketed(types)) = result.map(|it| &it.arguments) else {
-        return false;
-    };
-    let may_abort = types.args.iter().nth(1).is_none_or(|error| {
-        matches!(error, syn::GenericArgument::Type(error)
-            if last_segment(error).is_some_and(|it| it.ident == "Error" && it.arguments.is_none()))
-    });
-    may_abort && helper.receiver().is_some() && helper.constness.is_none()
+/// An `impl Trait` cannot be named inside its function.
+struct InferImpls;
+
+impl VisitMut for InferImpls {
+    fn visit_type_mut(&mut self, ty: &mut Type) {
+        match ty {
+            Type::ImplTrait(_) => *ty = parse_quote!(_),
+            _ => syn::visit_mut::visit_type_mut(self, ty),
+        }
+    }
 }
 
 /// The function's declaration: from encoded arguments to the method, and from there to an encoded result.
