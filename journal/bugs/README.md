@@ -144,6 +144,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W89](W89.md) | `import` called a committed row malformed, and ran it again once it was fixed | fixed |
 | [W90](W90.md) | `import` ran an aborted row again after it was respelled | fixed |
 | [W93](W93.md) | A slow call was set aside after one interruption | fixed |
+| [W94](W94.md) | A logical `!` turned off the check of a cast | fixed |
 
 ## Security
 

@@ -93,6 +93,17 @@ impl Till {
         Value::Null
     }
 
+    pub fn add_if(&mut self, way: u8, amount: i64, is_refunded: bool) {
+        let (lines, is_due) = ([amount].into_iter(), !is_refunded);
+        self.total = match way {
+            0 => lines.filter(|_| !is_refunded).sum::<i64>() as u64,
+            1 => lines.filter(|it| it & 1 == 1).sum::<i64>() as u64,
+            2 => lines.take_while(|_| is_due | is_refunded).map(|it| it as u64).sum(),
+            3 => (is_due as i64 * amount) as u64,
+            _ => (is_due & (amount as u64 > 3)).into(),
+        };
+    }
+
     fn finish_order(&mut self, total: u64) {
         self.total = total;
     }
@@ -119,6 +130,8 @@ impl Till {
         self.seed = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let _ = (self.random() as usize % 6, random as u8, self.seed as i8, [0; SLOTS as usize]);
         let _: Vec<_> = (0..4).map(|_| self.random()).map(|it| it as u8).collect();
+        let inverse = !number;
+        assert_eq!(inverse as u8, !number as u8);
         let step = -(tier as i64);
         assert_eq!(number.wrapping_add(step as u64), number - 1);
         let mut bytes = vec![(number >> 8) as u8, (number & 0xff) as u8, -1i8 as u8];
@@ -175,6 +188,15 @@ fn a_cast_that_changes_an_integer_aborts() {
     assert_eq!(till.total(), Ok(0));
     (0..8).for_each(|way| _ = till.add(way, 5).unwrap());
     assert_eq!(till.total(), Ok(5 + 1));
+}
+
+#[test]
+fn a_condition_does_not_turn_off_the_check_of_a_cast() {
+    let kit = Kit::new(application!(Till));
+    for way in 0..5 {
+        let add = |amount| kit.entity::<Till>("a").add_if(way, amount, false).is_ok();
+        assert_eq!([5, -5].map(add), [true, false], "{way}");
+    }
 }
 
 #[test]

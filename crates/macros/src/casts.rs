@@ -17,6 +17,9 @@ const MACROS: [&str; 8] =
 const SOURCES: [&str; 3] = ["finish", "to_bits", "as_ptr"];
 const SOURCE_PREFIXES: [&str; 5] = ["wrapping_", "rotate_", "from_le_", "from_be_", "from_ne_"];
 const SOURCE_WORDS: [&str; 2] = ["random", "hash"];
+/// A method with one of these words in its name gives what its closure returns. One of the next gives a count.
+const MAPPINGS: [&str; 6] = ["map", "fold", "reduce", "scan", "then", "else"];
+const COUNTS: [&str; 3] = ["count", "len", "position"];
 
 pub(crate) fn check(body: &mut syn::Block) {
     let mut casts = Casts::default();
@@ -28,6 +31,8 @@ pub(crate) fn check(body: &mut syn::Block) {
 struct Casts {
     /// The variables and fields to which the method gives bits, as it writes them.
     bits: BTreeSet<String>,
+    /// The variables that are given a `!`.
+    inverted: BTreeSet<String>,
     /// A first pass only finds those, since a loop may shift a variable after it has cast it.
     rewrites: bool,
 }
@@ -36,6 +41,7 @@ impl Casts {
     /// Whether it is random, a hash, or the result of a shift, of `^` or of wrapping arithmetic.
     fn is_bits(&self, expression: &Expr) -> bool {
         match expression {
+            _ if is_condition(expression) => false,
             Expr::Binary(it) => match it.op {
                 BinOp::Shl(_)
                 | BinOp::Shr(_)
@@ -48,9 +54,11 @@ impl Casts {
             Expr::MethodCall(it) => {
                 let gives_bits =
                     |it: &Expr| matches!(it, Expr::Closure(it) if self.is_bits(&it.body));
+                let name = it.method.to_string();
+                let maps = name.split('_').any(|word| MAPPINGS.contains(&word));
                 is_source(&it.method)
-                    || self.is_bits(&it.receiver)
-                    || it.args.iter().any(gives_bits)
+                    || self.is_bits(&it.receiver) && !COUNTS.contains(&&*name)
+                    || maps && it.args.iter().any(gives_bits)
             }
             Expr::Block(it) => {
                 matches!(it.block.stmts.last(), Some(syn::Stmt::Expr(last, None)) if self.is_bits(last))
@@ -67,7 +75,17 @@ impl Casts {
             Expr::Cast(it) => matches!(*it.ty, Type::Ptr(_)) || self.is_bits(&it.expr),
             Expr::Group(it) => self.is_bits(&it.expr),
             Expr::Paren(it) => self.is_bits(&it.expr),
-            Expr::Unary(it) => matches!(it.op, syn::UnOp::Not(_)) || self.is_bits(&it.expr),
+            Expr::Unary(it) => self.is_bits(&it.expr),
+            _ => false,
+        }
+    }
+
+    /// A `!` may be a condition's, so it says nothing about what is then computed from it.
+    fn is_inverted(&self, expression: &Expr) -> bool {
+        match expression {
+            Expr::Paren(it) => self.is_inverted(&it.expr),
+            Expr::Path(it) => self.inverted.contains(&it.to_token_stream().to_string()),
+            Expr::Unary(it) => matches!(it.op, syn::UnOp::Not(_)),
             _ => false,
         }
     }
@@ -76,6 +94,9 @@ impl Casts {
         match (pattern, value) {
             (Pat::Ident(it), _) if self.is_bits(value) => {
                 _ = self.bits.insert(it.ident.to_string())
+            }
+            (Pat::Ident(it), _) if self.is_inverted(value) => {
+                _ = self.inverted.insert(it.ident.to_string())
             }
             (Pat::Reference(it), _) => self.bind(&it.pat, value),
             (Pat::Type(it), _) => self.bind(&it.pat, value),
@@ -132,9 +153,27 @@ fn is_source(name: &Ident) -> bool {
         || name.split('_').any(|word| SOURCE_WORDS.contains(&word))
 }
 
+/// Whether it is a comparison, or joins one to something else.
+fn is_condition(expression: &Expr) -> bool {
+    use BinOp::*;
+    match expression {
+        Expr::Binary(it) => match it.op {
+            Eq(_) | Ne(_) | Lt(_) | Le(_) | Gt(_) | Ge(_) | And(_) | Or(_) => true,
+            BitAnd(_) | BitOr(_) | BitXor(_) | BitOrAssign(_) => {
+                is_condition(&it.left) || is_condition(&it.right)
+            }
+            _ => false,
+        },
+        Expr::Paren(it) => is_condition(&it.expr),
+        Expr::Unary(it) => is_condition(&it.expr),
+        _ => false,
+    }
+}
+
 /// Whether it takes its operands as bits, so that a negative one may become unsigned.
 fn mixes_bits(expression: &Expr) -> bool {
     match expression {
+        _ if is_condition(expression) => false,
         Expr::Binary(it) => matches!(
             it.op,
             BinOp::BitXor(_)
@@ -179,7 +218,10 @@ impl VisitMut for Casts {
             Expr::Const(_) => return,
             Expr::Repeat(it) => return self.visit_expr_mut(&mut it.expr),
             Expr::Cast(it) => {
-                may_be_integer(&it.ty) && !is_constant(&it.expr) && !self.is_bits(&it.expr)
+                may_be_integer(&it.ty)
+                    && !is_constant(&it.expr)
+                    && !self.is_bits(&it.expr)
+                    && !self.is_inverted(&it.expr)
             }
             _ => false,
         };
