@@ -145,6 +145,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W90](W90.md) | `import` ran an aborted row again after it was respelled | fixed |
 | [W93](W93.md) | A slow call was set aside after one interruption | fixed |
 | [W94](W94.md) | A logical `!` turned off the check of a cast | fixed |
+| [W95](W95.md) | A Rust client's `IndexMap` arrived sorted by key | fixed |
 
 ## Security
 

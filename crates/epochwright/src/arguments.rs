@@ -6,6 +6,7 @@
 
 use std::borrow::Borrow;
 
+use epochwright_api::canonical::Canonicalizer;
 use epochwright_engine::Stop;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::frame::Frame;
 use crate::packed;
 use crate::scratch::Scratch;
 use crate::stored::proof::Proof;
-use crate::stored::{is_finite, unordered_digest};
+use crate::stored::{digest_of_order, is_finite, unordered_digest};
 
 pub(crate) const NOT_FINITE: &str = "JSON has no infinity and no NaN";
 
@@ -50,6 +51,26 @@ pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Bo
     Err("it would be read as another value".into())
 }
 
+/// Whether the [canonical](epochwright_api::canonical) form of `json` gives its maps another order.
+#[cold]
+fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
+    value: &T,
+    is_same: fn(&T, &T) -> bool,
+    json: &[u8],
+) -> bool {
+    #[derive(Deserialize)]
+    struct Object<Read> {
+        it: Read,
+    }
+    let mut canonical = String::new();
+    let object = format!(r#"{{"it":{}}}"#, String::from_utf8_lossy(json));
+    // That form also spells numbers in its own way, which leaves them equal.
+    Canonicalizer::default().write(&object, &mut canonical).is_ok()
+        && serde_json::from_str(&canonical).is_ok_and(|Object::<Read> { it }| {
+            !is_same(value, it.borrow()) && digest_of_order(value) != digest_of_order(it.borrow())
+        })
+}
+
 /// Writes the arguments of a typed reference's call.
 pub struct Arguments {
     bytes: Scratch,
@@ -81,7 +102,14 @@ impl Arguments {
     ) {
         let proof = self.proof;
         let json = self.write(label, &value);
-        if !proof.always_passes()
+        if proof.has_ordered_maps
+            && Frame::if_running(|_| ()).is_none()
+            && is_sorted_by_gateway::<T, Read>(value, is_same, json)
+        {
+            self.change = Some(format!(
+                "a gateway would sort the keys of the argument {label} pass a list of pairs instead"
+            ));
+        } else if !proof.always_passes()
             && let Err(problem) = check_read_back::<T, Read>(value, proof, is_same, json)
         {
             let problem = if is_finite(value) { &problem } else { NOT_FINITE };

@@ -127,3 +127,35 @@ fn no_topic_gets_the_json_of_another_value() {
     let emitted = Kit::new(application!(Relay)).entity::<Relay>("a").pass("event", 2, true);
     assert!(emitted.is_err(), "it was emitted");
 }
+
+#[cfg(feature = "indexmap")]
+#[tokio::test]
+async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
+    use indexmap::IndexMap;
+
+    #[entity]
+    pub struct Show;
+
+    #[functions]
+    impl Show {
+        pub fn first(&self, queue: IndexMap<u32, serde_json::Value>) -> Option<u32> {
+            queue.keys().next().copied()
+        }
+
+        pub fn ask(&self) -> Result<Option<u32>> {
+            self.entity::<Show>("other").first(queue([2, 1]))
+        }
+    }
+
+    fn queue(fans: [u32; 2]) -> IndexMap<u32, serde_json::Value> {
+        fans.map(|fan| (fan, json!(1.0))).into()
+    }
+    let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+    for fans in [[2, 1], [9, 10]] {
+        let sent = client.entity::<Show>("a").first(queue(fans)).await;
+        assert!(matches!(sent, Err(Error::Usage(_))), "{sent:?}");
+    }
+    let kit = Kit::new(application!(Show));
+    assert_eq!(kit.entity::<Show>("a").first(queue([1, 2])), Ok(Some(1)));
+    assert_eq!(kit.entity::<Show>("a").ask(), Ok(Some(2)));
+}

@@ -26,6 +26,18 @@ pub(super) fn digest(value: &impl Serialize) -> Result<u64, String> {
     Ok(digest.finish())
 }
 
+/// The same, whatever the types of its numbers.
+pub(crate) fn digest_of_order(value: &(impl Serialize + ?Sized)) -> Result<u64, String> {
+    let mut digest = Digest(0);
+    walk(&value, |token| match token {
+        Token::Signed(number, _) => (number as f64).to_bits().hash(&mut digest),
+        Token::Unsigned(number, _) => (number as f64).to_bits().hash(&mut digest),
+        Token::Float(bits, _) => (f64::from_bits(bits) + 0.0).to_bits().hash(&mut digest),
+        other => other.hash(&mut digest),
+    })?;
+    Ok(digest.finish())
+}
+
 /// The same, whatever their order. A hash collection is read back in another, and `==` judges that.
 #[inline]
 pub(crate) fn unordered_digest(value: &impl Serialize) -> Result<u64, String> {

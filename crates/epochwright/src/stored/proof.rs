@@ -20,6 +20,8 @@ pub struct Proof {
     pub has_conversions: bool,
     /// Its JSON is meant to have every part of the value.
     pub hides_nothing: bool,
+    /// Some part is a map that keeps the order in which it was filled.
+    pub has_ordered_maps: bool,
 }
 
 /// The proofs for one function.
@@ -48,6 +50,7 @@ impl Proof {
             has_special_numbers: false,
             has_conversions: false,
             hides_nothing: true,
+            has_ordered_maps: false,
         };
         let mut seen = BTreeSet::new();
         while let Some(ty) = open.pop() {
@@ -55,6 +58,7 @@ impl Proof {
             proof.is_fully_declared &= !matches!(kind, Kind::Opaque);
             proof.passes = proof.passes && json_keeps_parts(&kind);
             proof.has_conversions |= matches!(kind, Kind::Converted(_));
+            proof.has_ordered_maps |= ty.name.contains("::IndexMap<");
             proof.hides_nothing &= !may_hide_parts(&kind);
             proof.has_special_numbers |=
                 matches!(kind, Kind::Float { .. }) || ty.id == TypeId::of::<crate::Integer>();
