@@ -51,7 +51,7 @@ fn spin() -> Result<Json, Stop> {
     Err(Stop::Pending)
 }
 
-const NAMES: [&str; 12] = [
+const NAMES: [&str; 13] = [
     "name",
     "refuse",
     "read_all",
@@ -64,9 +64,10 @@ const NAMES: [&str; 12] = [
     "tell",
     "compare",
     "slow",
+    "tally",
 ];
 
-struct Loops([Function; 12]);
+struct Loops([Function; 13]);
 
 impl Application for Loops {
     fn version(&self) -> &str {
@@ -106,6 +107,10 @@ impl Application for Loops {
             "watch" | "compare" => spin(),
             "tell" if has_flag => Err(Stop::abort("seen", "")),
             "tell" => call(10, &format!("beside {}", invocation.key), false),
+            "tally" => {
+                (0..90).try_for_each(|n| call(0, &n.to_string(), true).map(drop))?;
+                if HAS_GUESSED.get() { spin() } else { Ok(Json::from_slice(b"90")) }
+            }
             "slow" if MAY_BE_STALE.get() => spin(),
             "slow" => Err(Stop::abort("computed", "")),
             "name" => Ok(Json::from_slice(invocation.key.as_bytes())),
@@ -141,16 +146,20 @@ impl Application for Loops {
     }
 }
 
+fn cluster() -> Lockstep {
+    let functions =
+        NAMES.map(|it| Function { entity: "it".into(), name: it.into(), internal: false });
+    let application: Arc<dyn Application> = Arc::new(Loops(functions));
+    Lockstep::new(&application, &Placement::even(12, 3), || Box::new(Watchdog))
+}
+
 /// Calls the function on so many keys, and returns the codes of their aborts.
 fn finish(function: &str, keys: usize) -> Vec<String> {
     finish_each(&vec![function; keys])
 }
 
 fn finish_each(called: &[&str]) -> Vec<String> {
-    let functions =
-        NAMES.map(|it| Function { entity: "it".into(), name: it.into(), internal: false });
-    let application: Arc<dyn Application> = Arc::new(Loops(functions));
-    let mut cluster = Lockstep::new(&application, &Placement::even(12, 3), || Box::new(Watchdog));
+    let mut cluster = cluster();
     let mut batch = BatchWriter::new(GatewayId(0));
     for (ticket, &function) in (0..).zip(called) {
         let key = format!("root {ticket}");
@@ -207,4 +216,20 @@ fn a_loop_on_what_an_earlier_transaction_changes_is_interrupted_in_a_run_and_in_
 fn a_call_that_needs_nearly_all_its_time_is_interrupted_only_once() {
     assert_eq!(finish("slow", 3), ["computed"; 3]);
     assert_eq!(INTERRUPTS.get(), 3);
+}
+
+#[test]
+fn a_slow_read_that_is_polled_keeps_its_guesses() {
+    let mut cluster = cluster();
+    cluster.run(&Input::default());
+    let epochs = [(); 8].map(|()| {
+        let mut batch = BatchWriter::new(GatewayId(0));
+        let call = Call { entity: "it", key: "root", function: "tally", arguments: b"{}" };
+        batch.push(&Request { ticket: 0, id: "poll", action: Action::Run(call) });
+        cluster.engines[0].read(&Batch::verify(batch.finish().into()).unwrap(), |_| None);
+        (1..200)
+            .find(|_| cluster.run(&Input::default()).iter().any(|it| !it.replies.is_empty()))
+            .unwrap()
+    });
+    assert!(epochs.iter().all(|it| *it <= epochs[0]), "{epochs:?}");
 }

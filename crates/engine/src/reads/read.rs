@@ -97,7 +97,7 @@ impl Read {
         state: &State,
     ) -> Run {
         let Self { transaction, snapshot, copies, copied_bytes, is_lost, .. } = self;
-        runner.run(transaction, mode, mode == RunMode::NoGuessing, |key| {
+        let run = runner.run(transaction, mode, mode == RunMode::NoGuessing, |key| {
             if let Some((row, _)) = copies.get(key) {
                 return Some(row.clone());
             }
@@ -108,7 +108,11 @@ impl Read {
                 copies.push(key.clone(), (row.clone(), CopyExtent::Row));
             }
             row
-        })
+        });
+        if run.outcome.is_some() {
+            runner.forget_interruptions(transaction.request);
+        }
+        run
     }
 
     /// Returns whether it has needed so many that its keys should be compared. That is ever rarer.

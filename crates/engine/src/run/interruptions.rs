@@ -38,6 +38,10 @@ impl Interruptions {
         self.of(request).map(|it| it.entities.contains(&entity))
     }
 
+    pub(super) fn forget(&mut self, request: RequestHash) {
+        self.0.iter_mut().for_each(|it| _ = it.remove(&request));
+    }
+
     pub(super) fn note(&mut self, request: RequestHash, run: &Run) {
         let times = self.times(request) + 1;
         let entities = run.touches.iter().take(MAX_ENTITIES).map(|(key, _)| key.hash()).collect();
