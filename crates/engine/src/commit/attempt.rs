@@ -289,7 +289,7 @@ impl Attempt {
 
     /// False if the run has made a [huge write](super::huge_writes) that must wait.
     pub(super) fn has_turn(&mut self, run: &Run, cx: &mut Context) -> bool {
-        if !cx.policy.huge_writes.is_huge(run.output) || run.aborted() {
+        if run.aborted() || !cx.policy.huge_writes.note_run(self.transaction.function, run.output) {
             return true;
         }
         if self.transaction.order.lane() == Lane::Serial {
@@ -316,6 +316,11 @@ impl Attempt {
             return Err(MissingInput { awaits_turn: true, ..MissingInput::default() });
         }
         self.footprint = Footprint::default();
+        if !self.is_suspect
+            && cx.policy.huge_writes.is_in_vain(self.transaction.order, self.transaction.function)
+        {
+            return Err(MissingInput { awaits_turn: true, ..MissingInput::default() });
+        }
         let may_dry_run = !self.is_suspect && scratch.rows.len() > 0;
         let kind = (self.transaction.root.hash(), self.transaction.function);
         // After a similar transaction that lacked an entity, a real run would most likely lack the

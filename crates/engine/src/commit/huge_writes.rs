@@ -6,11 +6,11 @@
 //! The oldest transaction gets the turn. Only a run shows that a write is huge, so one that has to wait is
 //! remembered, and does not run again before its turn. The plan records who waited, so a replay has no such rule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::RequestHash;
 use crate::model::transaction::Order;
 use crate::run::Footprint;
+use crate::{FunctionId, RequestHash};
 
 #[derive(Default)]
 pub(crate) struct HugeWrites {
@@ -22,12 +22,15 @@ pub(crate) struct HugeWrites {
     displaced: Vec<Order>,
     /// The requests that have waited in this epoch and in the last, with the entities that each needs.
     waiting: [BTreeMap<RequestHash, Footprint>; 2],
+    /// Those whose latest run here made a huge write.
+    functions: BTreeSet<FunctionId>,
 }
 
 impl HugeWrites {
     pub(crate) fn begin_epoch(&mut self, bytes: Option<usize>) {
         let last = bytes.map(|_| std::mem::take(&mut self.waiting[0])).unwrap_or_default();
-        *self = Self { bytes, waiting: [BTreeMap::new(), last], ..Self::default() };
+        let functions = bytes.map(|_| std::mem::take(&mut self.functions)).unwrap_or_default();
+        *self = Self { bytes, functions, waiting: [BTreeMap::new(), last], ..Self::default() };
     }
 
     /// Gives nobody a turn in this epoch.
@@ -49,6 +52,24 @@ impl HugeWrites {
     #[inline]
     pub(super) fn has_displaced(&self, order: Order) -> bool {
         self.displaced.contains(&order)
+    }
+
+    /// Returns whether it was huge.
+    #[inline]
+    pub(super) fn note_run(&mut self, function: FunctionId, output: usize) -> bool {
+        let is_huge = self.is_huge(output);
+        if is_huge {
+            self.functions.insert(function)
+        } else {
+            self.functions.remove(&function)
+        };
+        is_huge
+    }
+
+    /// Whether a run would probably take much memory only to find that it must wait.
+    #[inline]
+    pub(super) fn is_in_vain(&self, order: Order, function: FunctionId) -> bool {
+        self.turn.is_some_and(|other| other < order) && self.functions.contains(&function)
     }
 
     pub(super) fn note_waiting(&mut self, request: RequestHash, footprint: &Footprint) {

@@ -56,13 +56,20 @@ static IS_PAUSED: AtomicBool = AtomicBool::new(false);
 /// Blocks of these sizes span several kernel pages, and share one mimalloc page of up to 4 MB.
 const HOLE_BYTES: RangeInclusive<usize> = 16 << 10..=512 << 10;
 
+/// A block of over this fraction of the limit is always returned when it is freed. A few of those would take
+/// the process past its limit between two looks at its size.
+const HUGE_DIVISOR: u64 = 64;
+
 /// mimalloc, except that near the memory limit a large block is returned to the system when it is
 /// freed. mimalloc only returns its own pages whole, so one live block would keep up to 4 MB. The
 /// engine's thread also gets back first the small blocks that it has just freed.
 pub struct Allocator;
 
 fn should_give_back(layout: Layout) -> bool {
-    HOLE_BYTES.contains(&layout.size()) && IS_TIGHT.load(Relaxed)
+    match layout.size() {
+        bytes if bytes > *HOLE_BYTES.end() => bytes as u64 > LIMIT.load(Relaxed) / HUGE_DIVISOR,
+        bytes => HOLE_BYTES.contains(&bytes) && IS_TIGHT.load(Relaxed),
+    }
 }
 
 fn rounded(layout: Layout) -> Layout {
