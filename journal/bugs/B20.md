@@ -14,8 +14,10 @@ But it brought back [B6](B6.md). In that bug's script, 60,000 timers of 1 ms emi
 nothing gave the timers that had just fallen due their half of the quota.
 
 **Test.** `timers_emit_to_a_blocked_topic_until_their_reserve_is_used_up`. B6's test runs both with the reserve and without it.
+That fix had left `timers_that_emit_to_a_blocked_topic_delay_no_others_and_run_once_it_is_unblocked` with a reserve of 0 only. It now also runs with the usual reserve, both where that lasts and where it runs out.
+[B45](B45.md)'s test shows on real processes that other timers, actions and jobs go on.
 
 **Cost.** Up to 16 MiB more on each worker, and as much again after each of its restarts while the topic stays blocked.
 
 **Still open.** Timers wait once the reserve is used up, which takes about 100,000 small events on one worker. Every system has such a bound: a timer that runs must keep its event, the log may refuse
-it for any length of time, and memory and the store are finite. `a_timer_runs_without_a_reserve_too` is expected to fail.
+it for any length of time, and memory and the store are finite. `a_timer_runs_without_a_reserve_too` and `testing/known-bugs/timers-wait-for-a-refused-topic.py` are expected to fail.

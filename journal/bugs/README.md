@@ -296,6 +296,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B43](B43.md) | Each upgrade took new ports for its runners | fixed |
 | [B44](B44.md) | A purge asked a drained cluster for its erasures without end | fixed |
 | [B39](B39.md) | A few seeds of the simulator draw limits that are too small for their load | open |
+| [B45](B45.md) | Actions waited behind continuations that emit to a blocked topic | fixed |
 | [B46](B46.md) | A method that returns `Result<&str>` no longer compiled | fixed |
 | [B47](B47.md) | A slow read that was polled stopped being answered | fixed |
 

@@ -1,0 +1,13 @@
+# B45: actions waited behind continuations that emit to a blocked topic
+
+**Found** by reading what else waits when a topic is blocked, as in [B20](B20.md).
+
+**Seen.** The log refused `news`. Forty actions had continuations that emit to it, and three others of that action, which do not, never ran.
+
+**Cause.** A report calls its continuation in the same transaction, so it got `retry`, and its action kept its slot of `concurrency`. When the lease ran out, an attempt whose result the runner still held counted as lost.
+
+**Fix.** A runner whose report gets `unavailable` sends it again without the continuation. That stores the outcome and frees the slot. A later claim calls the continuation, after 0.5 to 15 s.
+
+**Test.** `test_a_refused_topic_holds_up_no_other_timer_action_or_job` in `python/tests/test_blocked_topics.py`.
+
+**Cost.** A report that meets a recovery may get its continuation that much later. A report has one more optional member.
