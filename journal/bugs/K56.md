@@ -12,4 +12,4 @@
 
 **Cost.** A function whose runs vary widely may have more calls waiting before some are shed.
 
-**Still open.** In an overload, a batch of a quiet function that waits at its reader for over 1.75 s can be shed.
+**Still open.** In an overload, a batch of a quiet function that waits at its reader for over 1.75 s can be shed. `a_flood_costs_nothing_to_a_quiet_functions_batch_that_waits_for_long` is expected to fail.

@@ -96,6 +96,18 @@ fn a_tenfold_overload_at_most_doubles_the_latency_of_other_calls_and_refuses_non
     }
 }
 
+/// A known issue: see journal/bugs/K56.md.
+#[test]
+#[should_panic = "some were shed"]
+fn a_flood_costs_nothing_to_a_quiet_functions_batch_that_waits_for_long() {
+    let cluster = Cluster { first_cost: Some(4.0), shares_gateway: true, ..Cluster::new(4) };
+    let run = Run::through([any_key; 2], cluster, 8000, 0..0, |time| {
+        [3, if time == 3000 { 4500 } else { 0 }]
+    });
+    assert!(run.total(0..8000, |seen| seen.refused_at[0]) > 0);
+    assert_eq!(run.total(0..8000, |seen| seen.refused_at[1]), 0, "some were shed");
+}
+
 /// The dear function costs four times as much, so the cluster can run 20 calls of each.
 fn dear_and_cheap(load: impl Fn(usize) -> [usize; 2]) -> Run {
     let cluster = Cluster { first_cost: Some(4.0), shares_gateway: true, ..Cluster::new(100) };
