@@ -134,7 +134,8 @@ struct Burst {
 pub(crate) struct Backlogs {
     /// Each entry of these three has the number of epochs until it is forgotten.
     overloads: BTreeMap<FunctionId, u32>,
-    bursts: BTreeMap<FunctionId, u32>,
+    /// Each also has the least that its calls have cost in one step.
+    bursts: BTreeMap<FunctionId, (u32, Duration)>,
     /// The accounts that a burst shares with later calls.
     shared: BTreeMap<Name, u32>,
     /// By age.
@@ -152,7 +153,7 @@ impl Backlogs {
         self.arrivals.push_front(last.wrapping_add(u32::from(!continues_burst)));
         let lasts = |left: &mut u32| std::mem::replace(left, *left - 1) > 1;
         self.overloads.retain(|_, left| lasts(left));
-        self.bursts.retain(|_, left| lasts(left));
+        self.bursts.retain(|_, (left, _)| lasts(left));
         self.shared.retain(|_, left| lasts(left));
     }
 
@@ -176,8 +177,8 @@ impl Account {
         (self.waiting, self.together) = (self.waiting + 1, Some((first, others + 1)));
         // The longest calls may have been preempted, and must not get all others shed.
         let rest = self.spent - self.longest.iter().sum::<Duration>();
-        let backlog = rest / self.charged.saturating_sub(2).max(1) * self.waiting;
-        if !self.is_expensive() || backlog <= TUNING.budget.max_backlog {
+        let cost = rest / self.charged.saturating_sub(2).max(1);
+        if !self.is_expensive() || cost * self.waiting <= TUNING.budget.max_backlog {
             return true;
         }
         let Some(Backlogs { overloads, bursts, .. }) = backlogs else { return false };
@@ -188,11 +189,13 @@ impl Account {
             overloads.extend(burst.functions.iter().map(|it| (*it, TUNING.budget.burst_epochs)));
             return false;
         }
-        if backlog > TUNING.budget.max_burst {
+        // A burst lasts for hundreds of steps, and in some of those the machine is busy.
+        let cost = bursts.get(&call.function).map_or(cost, |(_, least)| cost.min(*least));
+        if cost * self.waiting > TUNING.budget.max_burst {
             return false;
         }
         burst.is_kept = true;
-        bursts.insert(call.function, TUNING.budget.burst_epochs);
+        bursts.insert(call.function, (TUNING.budget.burst_epochs, cost));
         true
     }
 
