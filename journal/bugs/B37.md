@@ -25,6 +25,12 @@ Seed 2151492856 went from 34.8 s to 30.3 s, and no call was shed after its fourt
 
 **Cost.** A call of a burst may wait for some seconds, where it used to get `retry` at once. While later calls pass a burst, a step runs at least six slow calls instead of three.
 
-**Still open.** A review on real processes sent one batch of 1,000 calls of 2 ms, and it was shed in three of four tries. From reading, its reader admits it over more than four epochs, so it looks like an overload.
-`a_burst_that_is_admitted_over_many_epochs_finishes_too` is expected to fail. Batches of 200 calls of 10 ms were mostly kept. A call at the same key that comes within those four epochs waits for the whole burst:
-up to 2.9 s on a very busy machine, and 5 s through other entities, against 0.5 and 2.1 s before the fix.
+**A second fix.** A review on real processes sent one batch of 1,000 calls of 2 ms, and it was shed in three of four tries. Its reader admits it over about 30 epochs, so it looked like an overload. No rule inside the engine can tell those apart.
+The workers now tell their engines when the readers' queues have just formed or are shrinking, and such epochs count as one.
+
+On a very busy machine, 6 to 33% of the batch were then still shed, probably because a step with preempted runs doubled the estimate. A burst is now judged by its quickest step.
+
+A cheap call at the burst's key had waited for up to 2.9 s, against 0.5 s before the first fix. Each function may now spend 1 ms on an entity in a step, whatever others have spent there. The longest wait in that script is 0.3 s.
+The tests are `a_burst_that_is_admitted_over_many_epochs_finishes_too` and `a_cheap_function_passes_a_burst_at_its_key_from_the_start`.
+
+A call of the burst's own function that comes while the burst is being admitted is a part of it, and waits its turn. A burst of over 4 s is shed in part, as the guide says.

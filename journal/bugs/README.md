@@ -289,7 +289,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B34](B34.md) | `epochwright-types --bigint` typed a list of integers as a number | fixed |
 | [B35](B35.md) | `feed` passed over every message if the gateways' address had a stray path | fixed |
 | [B36](B36.md) | UTF-16 without a byte order mark did not get 415 | fixed |
-| [B37](B37.md) | A burst of slow calls ends over 30 s after the last fault | partly fixed |
+| [B37](B37.md) | A burst of slow calls ends over 30 s after the last fault | fixed |
 | [B38](B38.md) | A call was interrupted once for each of its guesses | fixed |
 | [B40](B40.md) | An interrupted restore to a relative time could not be run again | fixed |
 | [B42](B42.md) | A restore refused its own record in the log | fixed |
