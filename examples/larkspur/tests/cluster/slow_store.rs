@@ -110,7 +110,7 @@ fn partly_slow(endpoint: usize, name: &str) -> Duration {
     let mut hash = DefaultHasher::new();
     name.hash(&mut hash);
     let is_slow = name.is_empty()
-        || (hash.finish().is_multiple_of(10) && !["probe", "write-test"].contains(&name))
+        || (hash.finish().is_multiple_of(10) && name != "write-test")
         || (endpoint == 1 && name.ends_with(".checkpoint"));
     Duration::from_secs(if is_slow { 50 } else { 0 })
 }
@@ -149,6 +149,15 @@ fn a_store_with_one_slow_name_evicts_nobody() {
     site.deposit_until_saved();
     assert!(SLOW.get().is_some());
     assert_eq!(site.evictions_for_the_store(), 0);
+}
+
+#[test]
+fn workers_start_although_the_name_that_they_probe_is_slow() {
+    let mut site = Site::start();
+    site.s3.delay(Some(|_, name| Duration::from_secs(if name == "probe" { 600 } else { 0 })));
+    site.kill_workers();
+    site.start_workers();
+    site.deposit();
 }
 
 #[test]

@@ -70,7 +70,7 @@ impl SameObject {
         let own = BTreeSet::from_iter(own.map(|((worker, _), _)| *worker));
         let (suspects, others): (Vec<_>, Vec<_>) =
             health.members.iter().partition(|it| own.contains(&it.incarnation));
-        // All workers probe one name, so a suspect whose probes fail needs no test.
+        // All workers probe the same names, so a suspect whose probes fail needs no test.
         let testable = |members: &[&Member]| {
             let heard = members.iter().filter_map(|it| health.lately(it));
             Vec::from_iter(heard.filter(|it| it.heartbeat.self_check.reaches_store))

@@ -1,6 +1,8 @@
 //! The requests with which a worker tests the store, for its heartbeats.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use epochwright_cluster::TUNING;
 use epochwright_snapshot::{ObjectStore, Part};
@@ -11,6 +13,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Storage;
 
+/// They are so few that a worker tries all before it could be evicted. So slow names fail all workers, or none.
+const PROBED: [&str; 4] = ["probe", "probe-1", "probe-2", "probe-3"];
 const TEST_OBJECT: &str = "write-test";
 const SMALL: usize = TUNING.detection.test_bytes;
 /// How many names a survey tries at a time.
@@ -19,18 +23,23 @@ const SURVEY_WIDTH: usize = 8;
 impl Storage {
     /// Returns a probe that checks whether the store answers at all. `store` must be a separate
     /// client, because reads that are stuck on one replica can fill the main client's queue.
+    ///
+    /// A name may lie in a slow part of the store. So unless the last probe has been answered, it tries the next.
     pub(in crate::worker) fn probe(
         &self,
         store: Arc<dyn ObjectStore>,
     ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
-        let runtime = self.inbox.runtime().clone();
+        let (runtime, next) = (self.inbox.runtime().clone(), Arc::new(AtomicUsize::new(0)));
         move || {
-            let store = Arc::clone(&store);
+            let (store, next) = (Arc::clone(&store), Arc::clone(&next));
             let asking = runtime.spawn(async move {
-                !store
-                    .get("probe", Part::Last(1))
-                    .await
-                    .is_err_and(|error| error.believed().is_transient())
+                let turn = next.fetch_add(1, Relaxed);
+                let answer = store.get(PROBED[turn % PROBED.len()], Part::Last(1)).await;
+                let is_answered = !answer.is_err_and(|error| error.believed().is_transient());
+                if is_answered {
+                    _ = next.compare_exchange(turn + 1, turn, Relaxed, Relaxed);
+                }
+                is_answered
             });
             asking.map(|answered| answered.unwrap_or(false)).boxed()
         }
