@@ -252,6 +252,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H87](H87.md) | A loop that makes a call in each turn was never interrupted | fixed |
 | [H89](H89.md) | A call that screening had held could kill workers for ever | fixed |
 | [H88](H88.md) | Frequent views kept a worker that could not save | fixed |
+| [H91](H91.md) | A flaky link to the log filled it with copies of cuts | fixed |
+| [H92](H92.md) | One slow name could keep all workers from joining | fixed |
 
 ## Other broken promises
 
