@@ -48,6 +48,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L37](L37.md) | A lost value stayed lost when it was written again as it was | fixed |
 | [L38](L38.md) | Going back after a purge lost a dropped type's timers | fixed |
 | [L40](L40.md) | `--accept-replay-through` took writes that the version could not read | fixed |
+| [L42](L42.md) | `accept-loss` dropped events that came after the loss | fixed |
 
 ## Wrong answers
 
@@ -146,6 +147,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W93](W93.md) | A slow call was set aside after one interruption | fixed |
 | [W94](W94.md) | A logical `!` turned off the check of a cast | fixed |
 | [W95](W95.md) | A Rust client's `IndexMap` arrived sorted by key | fixed |
+| [W96](W96.md) | `accept-loss` missed most partitions of a moved topic | fixed |
+| [W97](W97.md) | After one accepted loss, a loss of older events was silent | fixed |
 
 ## Security
 

@@ -9,7 +9,7 @@
 | The routes for actions and jobs never unquote `Idempotency-Key`. | Real, and fixed with [W62](W62.md). |
 | In TypeScript, `prefix` after `range` moves the bounds. | As documented: bounds apply to the part after the whole prefix, in every language. |
 | The generated TypeScript type of an `enum.Flag` has only single members, and that of a `dict[str, Any]` has no members. | Real, and fixed. The tests are `test_the_openapi_document_allows_a_flags_combinations` and the last in `scripted.test.ts`. |
-| `/v1/topics` counts Kafka's fillers. | Real, if events came while the filler was being added. It also counted the repeats that [a purge hides](W59.md). After a drop, a count now reads the first 4 MiB behind its cursor, where both usually lie: `nor_is_one_between_events` and `a_repeat_of_a_purged_event_is_not_counted`. **Still open:** one that lies further on is counted. Finding it would take reading the whole topic. `nor_is_one_behind_megabytes_of_events` is expected to fail. |
+| `/v1/topics` counts Kafka's fillers. | Real, if events came while the filler was being added. It also counted the repeats that [a purge hides](W59.md). A count now reads the first 4 MiB behind its cursor, where both usually lie: `nor_is_one_between_events` and `a_repeat_of_a_purged_event_is_not_counted`. **Still open:** one that lies further on is counted. Finding it would take reading the whole topic. `nor_is_one_behind_megabytes_of_events` is expected to fail. |
 
 Not tried yet:
 

@@ -218,6 +218,11 @@ impl TopicRecord {
         self.fences.len() <= FENCES
     }
 
+    /// Takes the fences of the record that this one replaces.
+    pub fn keep_fences(&mut self, old: &Self) {
+        self.fences.clone_from(&old.fences);
+    }
+
     /// No event before these ends is hidden.
     pub fn oldest_fence(&self) -> &[u64] {
         self.fences.first().map_or(&[], |(_, ends)| ends)

@@ -123,8 +123,7 @@ impl Kept {
         cursor.marks.resize(partitions.end, None);
         let unread = |cursor: &Cursor, at: usize| cursor.next[at]..self.bounds[at].end;
         let mut events = 0;
-        // Only a drop leaves records that are no events.
-        if self.bounds.iter().any(|kept| kept.start > 0) && cursor.distance_to(&self.ends()) > 0 {
+        if cursor.distance_to(&self.ends()) > 0 {
             events = in_turn(self.count_first(topics, topic, cursor)).await?;
         }
         let lasts = partitions.map(|at| unread(cursor, at).next_back()).collect();

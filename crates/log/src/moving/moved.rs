@@ -326,7 +326,11 @@ impl Topics for MovedTopics {
     }
 
     async fn accept_gaps(&self, topic: &str) -> Result<u64, LogError> {
-        self.topics.accept_gaps(topic).await
+        let Some(origin) = self.origin.topics.get(topic) else {
+            return self.topics.accept_gaps(topic).await;
+        };
+        let parts = origin.parts.iter().map(|part| self.topics.accept_gaps(&part.name));
+        Ok(try_join_all(parts).await?.into_iter().sum())
     }
 
     fn set_time(&self, now: Duration) {

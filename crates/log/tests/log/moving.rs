@@ -248,3 +248,19 @@ async fn two_moves_at_once_into_two_logs_open_only_one() {
     assert!(refusal(old, loser).await.contains("another log"));
     assert!(!move_log(old, winner).await.unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn the_gaps_in_every_partition_of_a_moved_topic_can_be_given_up() {
+    let (cluster, (server, dir)) = (KafkaCluster::start_steady().await, lone(8).await);
+    let old = cluster.address("old");
+    use_log(&*connect(&old).await.unwrap(), 50).await;
+    assert!(move_log(&old, &server.address()).await.unwrap());
+    let segment = dir.path().join("topics/_1.a.b/00000000000000000000.segment");
+    let older = std::fs::read(&segment).unwrap();
+    publish(&*connect(&server.address()).await.unwrap().topics(), "a.b", &[message(51, 1)]).await;
+    server.stop().await;
+    std::fs::write(segment, older).unwrap();
+    let server = Server::start("127.0.0.1:0", dir.path(), 8).await.unwrap();
+    assert_eq!(connect(&server.address()).await.unwrap().topics().accept_gaps("a.b").await, Ok(1));
+}

@@ -102,3 +102,16 @@ async fn events_that_were_cut_off_an_older_segment_cost_no_others() {
     with_log(dir, async |log| log.trim("a", &[3]).await.unwrap()).await;
     assert_eq!(contents(dir).await, "!!!6");
 }
+
+#[tokio::test]
+async fn a_loss_of_older_events_is_an_error_although_later_ones_were_given_up() {
+    let folder = tempdir().unwrap();
+    let dir = folder.path();
+    let (oldest, old, _) = (publish(dir, 0).await, publish(dir, 1).await, publish(dir, 2).await);
+    fs::write(segment(dir), old).unwrap();
+    assert_eq!(accept(dir).await, 1);
+    fs::write(segment(dir), oldest).unwrap();
+    assert_eq!(contents(dir).await, "0!-");
+    assert_eq!(accept(dir).await, 1);
+    assert_eq!(contents(dir).await, "0--");
+}

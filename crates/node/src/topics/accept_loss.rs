@@ -1,9 +1,12 @@
 //! The `accept-loss` command, by which an operator gives up events that the log has lost.
 
+use std::ops::Range;
+
 use anyhow::Context;
 use epochwright_cluster::{Loss, TopicRecord};
-use epochwright_log::LogError;
+use epochwright_log::{LogError, Offset, Start, digest, records_at};
 
+use super::scan::Stored;
 use super::{Survey, Topic};
 use crate::remote::{ClusterArgs, through_outage};
 
@@ -46,15 +49,42 @@ async fn accept(topic: Topic<'_>) -> Result<bool, LogError> {
     };
     let mut record = TopicRecord::new(incarnation, &bounds);
     record.follows_loss = old.follows_loss || old.loss == Some(Loss::Replaced);
-    // An older copy of the topic must not bring back what was dropped.
     if incarnation == old.incarnation {
-        for ((start, old), kept) in record.starts.iter_mut().zip(old.starts).zip(&bounds) {
-            if old.0 >= kept.start {
-                *start = if old.0 <= kept.end { old } else { (kept.end, None) };
-            }
-        }
+        record.starts = starts_after(topic, &old, &record, &bounds).await?;
+        record.keep_fences(&old);
     }
     let mut change = ledger.change(topic.name, Some(record));
     change.accepts_loss = true;
     topic.propose(&ledger, change).await.map(|()| true)
+}
+
+/// An older copy of the topic must not bring back what was purged. But if it ended before the `old` start,
+/// later events have those offsets now. They are newer than every fence.
+async fn starts_after(
+    topic: Topic<'_>,
+    old: &TopicRecord,
+    new: &TopicRecord,
+    bounds: &[Range<Offset>],
+) -> Result<Vec<Start>, LogError> {
+    let dropped = |(at, kept): (usize, &Range<Offset>)| kept.start..old.start(at);
+    let lasts =
+        bounds.iter().enumerate().map(|it| dropped(it).next_back().filter(|at| it.1.contains(at)));
+    let lasts = records_at(&*topic.log.topics(), topic.name, bounds, lasts.collect()).await?;
+    let (mut starts, mut doubtful) = (new.starts.clone(), vec![0; bounds.len()]);
+    for (at, (&(first, mark), last)) in old.starts.iter().zip(lasts).enumerate() {
+        let is_same = mark.is_some() && last.as_deref().map(digest) == mark;
+        if !is_same && first > bounds[at].start {
+            doubtful[at] = first;
+        } else if first >= bounds[at].start {
+            starts[at] = (first, mark);
+        }
+    }
+    let fence = old.fence_epochs().max();
+    let pass_purged = |it: Stored| {
+        if Some(it.epoch) < fence {
+            starts[it.partition] = (it.offset + 1, Some(digest(it.bytes)));
+        }
+    };
+    topic.scan_as(new, bounds, &[]..&doubtful, pass_purged).await?;
+    Ok(starts)
 }

@@ -11,6 +11,7 @@ pub(crate) mod accept_loss;
 pub(crate) mod beginning;
 pub(crate) mod keeper;
 mod purge;
+mod scan;
 
 use std::ops::Range;
 

@@ -7,16 +7,14 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
-use std::time::Instant;
 
 use epochwright_cluster::{Cut, Loss};
 use epochwright_engine::Epoch;
-use epochwright_gateway::epoch_of;
-use epochwright_log::{LogError, Offset, Record, Stream};
-use futures::StreamExt;
+use epochwright_log::{LogError, Offset, Stream};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::scan::Stored;
 use super::{Survey, Topic};
 use crate::remote::through_outage;
 use crate::tuning::TUNING;
@@ -35,16 +33,6 @@ struct Search {
     fenced: Vec<Offset>,
     /// The epochs of the earlier fences that hide none of the kept events.
     idle_fences: BTreeSet<Epoch>,
-}
-
-/// An event in the log.
-struct Stored<'a> {
-    partition: usize,
-    offset: Offset,
-    epoch: Epoch,
-    /// The epoch of the fence for which gateways skip it.
-    hidden_by: Option<Epoch>,
-    bytes: &'a [u8],
 }
 
 impl Topic<'_> {
@@ -154,50 +142,14 @@ impl Topic<'_> {
         self.scan_all(within, visit_served).await.map(drop)
     }
 
-    /// Visits the hidden ones too, and returns whether it has seen all. Damage ends it early, as it ends
-    /// a reader, since a purge must be able to drop damaged events.
+    /// Visits the hidden ones too, and returns whether it has seen all.
     async fn scan_all(
         self,
         within: Range<&[Offset]>,
-        mut visit: impl FnMut(Stored),
+        visit: impl FnMut(Stored),
     ) -> Result<bool, LogError> {
         let Survey { bounds, record, .. } = self.survey().await?;
-        let record = record.unwrap_or_default();
-        let kept = |offsets: &[Offset]| {
-            Vec::from_iter(bounds.iter().enumerate().map(|(at, kept)| {
-                record.start(at).max(*offsets.get(at).unwrap_or(&0)).clamp(kept.start, kept.end)
-            }))
-        };
-        let (mut next, ends) = (kept(within.start), kept(within.end));
-        let (mut batches, mut advanced) = (None, Instant::now());
-        while next.iter().zip(&ends).any(|(next, end)| next < end) {
-            let batch = batches
-                .get_or_insert_with(|| self.log.topics().read(self.name, &next))
-                .next()
-                .await;
-            let batch = batch.filter(|_| advanced.elapsed() < TUNING.remote.outage_timeout);
-            let records = match batch {
-                None => {
-                    return Err(LogError::Unavailable("the log does not give the events".into()));
-                }
-                Some(Err(LogError::Corrupt(_))) => return Ok(false),
-                Some(records) => {
-                    records.map_err(|error| LogError::Unavailable(error.to_string()))?
-                }
-            };
-            for (at, Record { offset, bytes }) in records {
-                if next[at] < ends[at] {
-                    (next[at], advanced) = (offset + 1, Instant::now());
-                }
-                if let Some(epoch) = epoch_of(&bytes)
-                    && offset < ends[at]
-                {
-                    let hidden_by = record.fence_at(at, offset).filter(|fence| epoch < *fence);
-                    visit(Stored { partition: at, offset, epoch, hidden_by, bytes: &bytes });
-                }
-            }
-        }
-        Ok(true)
+        self.scan_as(&record.unwrap_or_default(), &bounds, within, visit).await
     }
 
     async fn drop_and_fence(self, search: &Search, fence: &Fence) -> Result<u64, LogError> {

@@ -383,3 +383,33 @@ async fn a_topic_has_its_record_before_its_first_event() -> Result<()> {
     assert!(tokio::join!(check_out(&client, 0..1), watch).1?.topics().get("charges").is_some());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_accepted_loss_keeps_new_events_at_the_offsets_of_purged_ones() -> Result<()> {
+    let (dir, mut cluster, client) = start(&["--workers", "1", "--no-restart"])?;
+    let run = async |program: &str, words: &[&str]| {
+        let mut command = Command::new(program);
+        assert!(command.args(words).current_dir(dir.path()).status().await.unwrap().success());
+    };
+    check_out(&client, 0..2).await;
+    read(&client, "charges", None).await?;
+    run("cp", &["-a", "log-0/topics/charges", "older"]).await;
+    check_out(&client, 2..6).await;
+    let last = read(&client, "charges", None).await?.pop().unwrap().cursor;
+    run(PAYMENTS, &["purge", "--dir", ".", "--events", &format!("charges={last}")]).await;
+
+    cluster.kill("log-0")?;
+    fs::remove_dir_all(dir.path().join("log-0/topics/charges"))?;
+    fs::remove_dir_all(dir.path().join("log-0/topic-ends"))?;
+    run("cp", &["-a", "older", "log-0/topics/charges"]).await;
+    cluster.revive("log-0")?;
+    check_out(&client, 10..16).await;
+    let url = format!("{}/v1/events/charges?follow=false", cluster.manifest().gateways[0]);
+    let says = async || reqwest::get(&url).await.unwrap().text().await.unwrap();
+    eventually("it names the loss", async || says().await.contains("accept-loss")).await;
+    run(PAYMENTS, &["accept-loss", "charges", "--dir", "."]).await;
+    let events = read(&client, "charges", None).await?;
+    let orders = BTreeSet::from_iter(events.iter().map(|it| it.key.parse::<u64>().unwrap()));
+    assert_eq!(orders, (10..16).collect());
+    Ok(())
+}
