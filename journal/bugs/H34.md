@@ -25,15 +25,28 @@ A compaction that is behind reads from the store in faster bursts. We did not me
 
 Sustained rewriting is slower once the store is mostly garbage, and some calls get `retry`. On a starved machine with a fast store, one run of 18 s committed 15% fewer profiles. A worker's epoch status has one more flag.
 
-**Still open.** Ceph cannot tell new data from the writes that free space, and the workers do not know its size. Space is freed only some seconds after a merge has ended, so the bound on the store is about five times the live data.
-`--store-gib` and its reserve hold 3.6 times the live data if the option is twice that. So heavy rewriting can still fill such a store, and it may then stay full. To avoid it, give `--store-gib` five times the data that is rewritten.
-A store so slow that compaction cannot catch up in 10 s has no bound at all.
-`testing/known-bugs/rewriting-leaves-ceph-full.py` shows it with 450 MB in 1 GiB. Checkpoints stopped for 30 s, where the script ends, with 1,617 MiB in an OSD. With its earlier 150 MB, the longest wait is now 7 s.
-The next thing to try is to tell the workers the store's size, so that they stop input before Ceph is full.
-
 **Attacked.** An independent check tried to find a live object that would be removed by force, only by reading. Ceph shares parts only between copies of an object, and Epochwright has it make none.
 A second check read the reserve's steps and the new pacing, and found nothing.
 A third check found that input could wait for ever. A request to the store that hangs is not a failure, and a worker whose checkpoint is not being stored never says that it has caught up. A large backlog on a slow store had no limit either.
 So the wait now ends after 10 s, whichever workers are behind. The end of the scenario `compaction_is_behind` fails without that.
 The check then made a folder store's syncs hang during such a wait, on two workers. Commits resumed within 9 s, went on while the store hung, and nobody was evicted.
 It did not run mass deletions, exports, moves, drains or workers that are short of memory during a wait. The limit depends on none of them. We did not run the benchmarks with the backlog.
+
+## Stopping input before the store is full
+
+**Seen.** All of that bounded the store only at about five times the live data, and not at all if it was slow. 450 MB that were rewritten in 1 GiB still filled the reserve for good. Ceph cannot tell new data from the writes that free space, and the workers did not know its size.
+
+**Fix.** `up` gives the workers `--store-limit`, from the OSDs' real files. Each worker follows the store's size by listings and by its own writes. Input waits, without a time limit, while the store is crowded and something can still be freed. Compaction waits for clean-up in turn (`crates/node/src/worker/storage/room.rs`). Unsaved writes may take only a sixteenth of the store.
+
+Counting only what the manifests name was rejected. Merged objects stay for seconds, or for a whole export, and at 100 MB a second they are most of the store. A bound of twice the live data for every store was rejected too, since it would stop commits on a slow store that has room.
+
+**A first version failed** on the same case, with 1,600 MiB stored. It stopped input at 55%, but a checkpoint's object is free only when all its partitions are merged. So compaction copied all live data before it freed anything. The rule now leaves room for that copy.
+The OSD also counted 300 MiB more than its objects. We took that for its database's log, which it allocates whole, and cut that log from 256 to 32 MiB.
+
+With both changes the case held in one run of four minutes, on a debug build and a starved machine. An OSD's file reached 1,348 MiB, and the longest wait for a checkpoint was 6 s.
+
+**Test.** `rewriting_never_takes_the_store_past_its_limit` runs real workers on a folder. The rules have their tests beside the code, and the scenario `store_is_short_of_room`.
+
+**Cost.** In a store that small, rewriting goes only as fast as compaction, and calls get `retry` meanwhile. That run committed 1.2 GB. A worker of a crowded store lists it once a second.
+
+**Limits.** Live data of more than about 40% of the limit leaves no room to merge it. The cluster then refuses calls, but still takes checkpoints, so it can be backed up.

@@ -206,7 +206,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H31](H31.md) | One broker that served a damaged record stopped the workers | fixed |
 | [H32](H32.md) | One damaged file kept all three brokers waiting | fixed |
 | [H33](H33.md) | A damaged large value that a replay needs stopped the cluster | fixed |
-| [H34](H34.md) | A Ceph that was full of garbage stayed full | partly fixed |
+| [H34](H34.md) | A Ceph that was full of garbage stayed full | fixed |
 | [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
 | [H36](H36.md) | A power cut emptied new certificates | fixed |
 | [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |
@@ -391,6 +391,6 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | Builds | The macros read more source: a build with 70,000 lines in a dependency from a path took 5.0 s instead of 2.2 s ([L24](L24.md), [W5](W5.md)). |
 | Memory | A bundled broker keeps up to 2 MB of notes of its appends, whose CPU time was lost in the noise ([L10](L10.md)). |
 | The store | Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). A checkpoint that is over 8 s late can cost one more write of up to 32 MiB from each worker ([H2](H2.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |
-| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). Calls can wait up to 10 s for compaction ([H34](H34.md)). Kafka's leaders are replaced more readily ([H30](H30.md)), and three times for each emptied partition of events ([L18](L18.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away, and an epoch later if any does ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). A bundled broker that has lost even its last record waits for both peers ([L10](L10.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). On Kafka, a new request for events gets 503 while the consumer group's coordinator cannot answer ([W39](W39.md)). |
+| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). Calls can wait up to 10 s for compaction, and longer in a store that is short of room ([H34](H34.md)). Kafka's leaders are replaced more readily ([H30](H30.md)), and three times for each emptied partition of events ([L18](L18.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away, and an epoch later if any does ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). A bundled broker that has lost even its last record waits for both peers ([L10](L10.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). On Kafka, a new request for events gets 503 while the consumer group's coordinator cannot answer ([W39](W39.md)). |
 | Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md), [W23](W23.md)), and so do those without `PartialEq` whose `Debug` text would change ([L27](L27.md)). In Python, such an abort can come later in a call than it did ([H53](H53.md)). Calls also abort for a removal of over a million entries ([H10](H10.md)), an entity's timers beyond 1,024,000 ([H22](H22.md)), and a Python function's read of an environment variable ([W5](W5.md)). A memory limit under 256 MiB is refused ([B17](B17.md)). Some harmless upgrades need a conversion or a declaration ([L5](L5.md), [L6](L6.md), [L20](L20.md), [L22](L22.md), [L23](L23.md), [L24](L24.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). The TypeScript and Rust clients refuse arguments that JSON would change ([W27](W27.md), [W34](W34.md)). The test kits reject the keys and sizes that a gateway does ([W38](W38.md)). A cursor expires if its event was dropped without a note, even if its reader has missed nothing ([W7](W7.md)). A renewal of certificates needs `ca.pem` ([H51](H51.md)). A token's open streams and unread replies are limited ([V8](V8.md), [V9](V9.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |
 | Dependencies | `reed-solomon-simd` ([H33](H33.md)), `serde_derive_internals` and `toml_edit` for the macros, and `openssl` with the feature `kafka` ([H30](H30.md)). |

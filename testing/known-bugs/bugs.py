@@ -23,7 +23,6 @@ BUGS = [
     Bug("B20", "timers-wait-for-a-refused-topic.py"),
     Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
     Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
-    Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
     Bug("reboot", "rebooted-replica-waits-for-both-others.py"),
     Bug("screening", "quick-kills-start-screening.py", is_intermittent=True),

@@ -28,6 +28,16 @@ pub const OSD_PORTS: u16 = 10;
 /// The size of a store replica. It holds 12 GB of live data, which can double during compaction.
 pub const DEFAULT_STORE_GIB: u32 = 32;
 
+/// How much the OSD in `dir` holds with all its reserve, which ends at nine tenths of its data file. A new one gets a
+/// file of twice `gib`, and an existing one keeps its own.
+pub(crate) fn osd_mib(dir: &Path, gib: u32) -> u64 {
+    let existing = dir.join("data/block").metadata().map(|file| file.len() >> 30);
+    // A file that is cut short will be replaced.
+    let file_gib = existing.ok().filter(|it| *it > 0).unwrap_or(2 * u64::from(gib));
+    // Its database takes some, also for each object.
+    file_gib * 1024 * 88 / 100 - 100
+}
+
 /// The subcommand that takes a [`LauncherRequest`] as JSON. A program that has it is its own
 /// launcher.
 pub const SUBCOMMAND: &str = "replicas";

@@ -69,8 +69,8 @@ pub struct UpArgs {
     /// With --replicated, where to install Ceph [default: .tools in the launcher's checkout]
     #[arg(long, value_name = "DIR", env = "EPOCHWRIGHT_TOOLS")]
     pub(crate) tools: Option<String>,
-    /// With --replicated, how much each store replica holds; keep it twice the live data,
-    /// and five times the data that is rewritten.
+    /// With --replicated, how much each store replica holds; keep it twice the live data.
+    /// With less than five times the data that is rewritten, calls may wait for room
     #[arg(long, default_value_t = DEFAULT_STORE_GIB)]
     pub(crate) store_gib: u32,
     /// Do not restart dead nodes; run a node's `command` from cluster.json to restart it

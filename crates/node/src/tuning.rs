@@ -19,9 +19,28 @@ pub(crate) struct Tuning {
     pub(crate) functions: FunctionsTuning,
     pub(crate) logging: LoggingTuning,
     pub(crate) webhook: WebhookTuning,
+    pub(crate) room: RoomTuning,
     pub(crate) intake: IntakeTuning,
     pub(crate) topics: TopicsTuning,
     pub(crate) actions: ActionsTuning,
+}
+
+/// A store whose size is known. The percentages are of that size.
+pub(crate) struct RoomTuning {
+    /// Above this, input waits for garbage to go. The unsaved writes may add a sixteenth.
+    pub(crate) crowded_percent: u64,
+    /// Above this, compaction waits for clean-up, since its copies take space until then.
+    pub(crate) tight_percent: u64,
+    /// Above this, no input is taken.
+    pub(crate) full_percent: u64,
+    /// Above this, only checkpoints are written.
+    pub(crate) last_percent: u64,
+    /// This much garbage is not worth waiting for. Even idle checkpoints leave some.
+    pub(crate) slack_percent: u64,
+    /// The least time between two listings. Clean-up runs half as often.
+    pub(crate) listing_gap: Duration,
+    /// Clean-up has usually deleted an object this long after it was merged.
+    pub(crate) cleaning_time: Duration,
 }
 
 /// The `import` and `feed` subcommands.
@@ -501,6 +520,15 @@ pub(crate) const TUNING: Tuning = Tuning {
         error_pause: Duration::from_secs(1),
         counts_interval: Duration::from_secs(5),
         warning_interval: Duration::from_secs(1),
+    },
+    room: RoomTuning {
+        crowded_percent: 55,
+        tight_percent: 75,
+        full_percent: 85,
+        last_percent: 93,
+        slack_percent: 3,
+        listing_gap: Duration::from_secs(1),
+        cleaning_time: Duration::from_secs(8),
     },
     intake: IntakeTuning {
         window_records: 32_000,

@@ -67,6 +67,7 @@ mod spawner;
 mod store;
 mod tuning;
 mod unsalted;
+mod usage;
 mod value_index;
 mod values;
 mod vouch;
@@ -98,6 +99,7 @@ pub use select::CheckpointReader;
 pub use spawner::{InlineSpawner, Spawner};
 pub use store::{Listed, ObjectStore, Part};
 pub use tuning::Tuning;
+pub use usage::Usage;
 pub use writer::{Staged, Writer};
 
 /// One cluster's snapshots: [`load`](Self::load) partitions from them, [`resume`](Self::resume)

@@ -137,6 +137,11 @@ pub enum Event {
         view: ViewNumber,
         is_behind: bool,
     },
+    /// Whether calls must wait, for however long, because the store is short of room.
+    StoreShort {
+        view: ViewNumber,
+        is_short: bool,
+    },
     /// Some or all of the partitions of a load.
     Loaded {
         ticket: LoadTicket,

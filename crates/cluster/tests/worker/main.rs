@@ -140,6 +140,7 @@ impl Runner for World {
             ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
             ("store", [whose]) => self.is_store_taken = *whose == "taken",
             ("compaction", [name, state]) => self.report_compaction(name, *state == "behind"),
+            ("room", [name, state]) => self.report_room(name, *state == "short"),
             ("prepared", [name]) => self.report_preparation(name),
             ("status", []) => self.status(),
             _ => return Err(format!("unknown command {command:?}").into()),
@@ -190,6 +191,7 @@ scenarios! {
     newcomer_lists_the_store
     stalled_store
     compaction_is_behind
+    store_is_short_of_room
     the_store_returns
     workers_are_lost_as_the_store_returns
     long_epochs

@@ -46,6 +46,8 @@ pub(crate) struct Host {
 struct Storage {
     log: String,
     store: String,
+    /// How much the store holds, if that is known.
+    store_mib: Option<u64>,
 }
 
 struct TopologyBuilder<'a> {
@@ -139,7 +141,11 @@ impl<'a> TopologyBuilder<'a> {
         self.add_log(name, &["--listen", &listen]);
         let store = folder::store(self.dir);
         epochwright_disk::create_folder(&store)?;
-        Ok(Storage { log: format!("embedded://{listen}"), store: store.display().to_string() })
+        Ok(Storage {
+            log: format!("embedded://{listen}"),
+            store: store.display().to_string(),
+            store_mib: None,
+        })
     }
 
     fn add_log(&mut self, name: &str, options: &[&str]) {
@@ -179,6 +185,8 @@ impl<'a> TopologyBuilder<'a> {
         ];
         let step_delay = self.args.step_delay.map(|delay| format!("--step-delay={delay}"));
         words.extend(step_delay.as_deref());
+        let store_limit = storage.store_mib.map(|mib| format!("--store-limit={mib}"));
+        words.extend(store_limit.as_deref());
         let reserve = self.memory_reserve();
         words.push(&reserve);
         let url = self.security.url(&metrics);

@@ -123,7 +123,10 @@ impl TopologyBuilder<'_> {
         };
         let monitors = self.addresses("store-monitor", ports.monitors);
         self.ceph(launcher, [&monitors, &osds, &gateways], &prepared.tools);
-        Ok(Storage { log, store: prepared.store })
+        let size = |index| {
+            crate::launcher::osd_mib(&self.dir.join(format!("store-{index}")), self.args.store_gib)
+        };
+        Ok(Storage { log, store: prepared.store, store_mib: (0..3).map(size).min() })
     }
 
     fn embedded_replicas(&mut self, ports: [u16; 3], name: fn(usize) -> String) -> String {

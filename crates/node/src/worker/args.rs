@@ -43,6 +43,9 @@ pub(crate) struct WorkerArgs {
     /// An absolute folder, or s3://BUCKET[/PREFIX][?endpoint=URL]
     #[arg(long)]
     pub(super) store: StoreAddress,
+    /// All that the store can hold. Calls then wait before it is full, so that it can free itself [default: no limit]
+    #[arg(long, env = "EPOCHWRIGHT_STORE_LIMIT", value_name = "MIB", value_parser = clap::value_parser!(u32).range(64..))]
+    store_limit: Option<u32>,
     /// The addresses of all the coordinators
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     pub(super) coordinators: Vec<String>,
@@ -95,6 +98,7 @@ impl WorkerArgs {
             epochwright_log::MAX_RECORD_BYTES - epochwright_log::ATTACHMENT_HEADER_BYTES;
         settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
         settings.keeps_standbys = !self.no_standbys;
+        settings.store_bytes = self.store_limit.map(|mib| u64::from(mib) << 20);
         self.memory.divide(&mut settings);
         if let Some(gap) = self.checkpoint_gap {
             (settings.checkpoint_gap, settings.max_checkpoint_gap) = (gap, gap);

@@ -1,14 +1,15 @@
 //! Large fields: what they cost a purchase, and that they survive everything byte for byte.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use epochwright_engine::testing::SeededRng;
 use epochwright_infra::Cluster;
 use serde_json::json;
 
 use crate::client::{Client, eventually};
-use crate::start;
+use crate::{LARKSPUR, start};
 
 const WALLETS: u64 = 2000;
 const PROFILE_BYTES: usize = 30_000;
@@ -142,4 +143,23 @@ fn a_deposit_does_not_store_the_profile_beside_it() {
     let stored: u64 = new.map(|(_, bytes)| bytes).sum();
     let deposits = all.len() as u64;
     assert!((20 * deposits..300 * deposits).contains(&stored), "{stored} bytes were stored");
+}
+
+#[test]
+#[ignore = "slow: 60 MB of profiles, rewritten in a store that has little room"]
+fn rewriting_never_takes_the_store_past_its_limit() {
+    let (dir, options) = (tempfile::tempdir().unwrap(), ["--workers", "2", "--partitions", "16"]);
+    let limit = [("EPOCHWRIGHT_STORE_LIMIT", "200")];
+    let cluster = Cluster::start_with(*LARKSPUR, dir.path(), &options, &limit).unwrap();
+    let (mut wallets, mut most) = (Wallets { seeds: BTreeMap::new(), calls: 0 }, 0);
+    thread::scope(|scope| {
+        let writing = scope.spawn(|| (0..4).for_each(|round| wallets.write(&cluster, 1, round)));
+        while !writing.is_finished() {
+            most = most.max(objects(&cluster, "").values().sum::<u64>() >> 20);
+            thread::sleep(Duration::from_millis(20));
+        }
+    });
+    println!("the store held up to {most} MiB");
+    assert!(most < 200);
+    wallets.verify(&cluster);
 }

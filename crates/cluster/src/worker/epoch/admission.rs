@@ -40,10 +40,11 @@ pub(crate) struct Admission {
     pub(crate) differs_from_log: bool,
     /// The transactions that the last epoch left to the next, in the whole cluster.
     pub(super) deferred: u64,
-    /// Some worker has too much unsaved state, or its compaction is behind.
+    /// Some worker has too much unsaved state, or waits for compaction.
     pub(super) anyone_full: bool,
     pub(crate) is_compaction_behind: bool,
-    /// What this worker said of those two in the last epoch.
+    pub(crate) is_store_short: bool,
+    /// What this worker said of its unsaved state and of compaction in the last epoch.
     said_full: bool,
     said_behind: bool,
     /// While input waits for any worker's compaction, when it stops waiting.
@@ -74,7 +75,11 @@ impl Admission {
 
     /// Whether this worker has stopped input for a reason that is gone. Only an epoch can say so.
     pub(super) fn has_news(&self, is_full: impl FnOnce() -> bool) -> bool {
-        (self.said_full && !is_full()) || (self.said_behind && !self.is_compaction_behind)
+        (self.said_full && !is_full()) || (self.said_behind && !self.awaits_compaction())
+    }
+
+    fn awaits_compaction(&self) -> bool {
+        self.is_compaction_behind || self.is_store_short
     }
 
     /// Takes this worker's `usage` in the last epoch, and whether it has too much unsaved state.
@@ -87,7 +92,7 @@ impl Admission {
     ) -> EpochStatus {
         carryover.size.report(&mut usage, std::mem::take(&mut carryover.meter.epoch_work));
         self.is_compaction_behind &= self.compaction_deadline.is_none_or(|it| cx.now.elapsed < it);
-        (self.said_full, self.said_behind) = (full, self.is_compaction_behind);
+        (self.said_full, self.said_behind) = (full, self.awaits_compaction());
         let usage = Some(Box::new(usage));
         EpochStatus { full, awaits_compaction: self.said_behind, usage, ..EpochStatus::default() }
     }

@@ -60,7 +60,7 @@ pub(crate) struct EpochStatus {
     pub(crate) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
     pub(crate) full: bool,
-    /// Some worker's compaction is far behind, so the next epoch takes no input.
+    /// Some worker's compaction is far behind, or the store is short of room, so the next epoch takes no input.
     pub(crate) awaits_compaction: bool,
     /// Some worker has requests that wait for the store.
     pub(crate) has_reply_lookups: bool,

@@ -296,6 +296,11 @@ impl World {
         self.tell(name, Event::Saved { view, epoch });
     }
 
+    pub(crate) fn report_room(&mut self, name: &str, is_short: bool) {
+        let (view, _) = self.node(name).saving;
+        self.tell(name, Event::StoreShort { view, is_short });
+    }
+
     pub(crate) fn report_compaction(&mut self, name: &str, is_behind: bool) {
         let (view, _) = self.node(name).saving;
         self.tell(name, Event::CompactionBehind { view, is_behind });

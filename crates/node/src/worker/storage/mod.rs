@@ -5,6 +5,7 @@ mod backlog;
 mod pacer;
 mod probes;
 mod retry;
+mod room;
 mod saver;
 mod slow_check;
 mod slow_name;
@@ -18,12 +19,14 @@ use epochwright_engine::{
     WorkerIndex,
 };
 use epochwright_snapshot::{Error, Insistent, LoadProgress, ObjectStore, Snapshots, TokioSpawner};
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use self::pacer::Pacer;
 use self::retry::Retry;
+use self::room::Room;
 use self::saver::{Save, Saver};
 use self::slow_check::with_progress;
 use self::slow_name::SlowNames;
@@ -40,6 +43,7 @@ pub(super) struct Storage {
     inbox: Inbox,
     retry: Retry,
     compaction_rate: f64,
+    store_bytes: Option<u64>,
     metrics: Metrics,
     store: Arc<dyn ObjectStore>,
     health: HealthReporter,
@@ -79,6 +83,7 @@ impl Storage {
             inbox,
             retry,
             compaction_rate: settings.compaction_rate,
+            store_bytes: settings.store_bytes,
             metrics,
             store,
             health,
@@ -131,12 +136,13 @@ impl Storage {
         (self.lookups, self.fetches, self.needed) = (Some(lookups), Some(fetches), Arc::default());
         let needed = Arc::clone(&self.needed);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
-        let (retry, compaction_rate) = (self.retry, self.compaction_rate);
+        let (retry, compaction_rate, size) = (self.retry, self.compaction_rate, self.store_bytes);
         let slow_names =
             SlowNames { store: Arc::clone(&self.store), me, health: self.health.clone() };
         let saver = self.inbox.spawn(|inbox| async move {
             let pacer = Pacer::new(me, view.placement.workers, compaction_rate);
-            let saver = Saver { view, pacer, retry, metrics, inbox, slow_names };
+            let room = watch::Sender::new(Room::new(size, view.placement.workers));
+            let saver = Saver { view, pacer, room, retry, metrics, inbox, slow_names };
             let serving = async {
                 let snapshots = retry.until_available(|| snapshots.get(&saver.view)).await?;
                 // Resume only when needed. Resuming reads manifests, which would delay the loads
@@ -149,6 +155,7 @@ impl Storage {
                     saver.run(&writer, queued),
                     saver.look_up_replies(&writer, asked).map(Ok),
                     saver.scrub(&writer).map(Ok),
+                    OptionFuture::from(size.map(|_| room::watch(&saver.room, &writer))).map(Ok),
                     fetching
                 )
             };

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout_at};
 use super::backlog::{Backlog, watch_step};
 use super::pacer::Pacer;
 use super::retry::Retry;
+use super::room::Room;
 use super::slow_name::SlowNames;
 use crate::tuning::TUNING;
 use crate::worker::inbox::Inbox;
@@ -30,6 +31,7 @@ pub(super) enum Save {
 pub(super) struct Saver {
     pub(super) view: View,
     pub(super) pacer: Pacer,
+    pub(super) room: watch::Sender<Room>,
     pub(super) retry: Retry,
     pub(super) metrics: Metrics,
     pub(super) inbox: Inbox,
@@ -142,7 +144,9 @@ impl Saver {
         let mut compactions = JoinSet::new();
         let (backlog, mut changes) = watch::channel(Backlog::default());
         let (mut is_first, mut has_stopped_input) = (true, false);
+        let (mut room, mut lacks_room) = (self.room.subscribe(), false);
         loop {
+            let is_compacting = !compactions.is_empty();
             tokio::select! {
                 save = queued.recv() => {
                     let snapshot = match save {
@@ -165,6 +169,7 @@ impl Saver {
                     let storing = self.retry.until_available(|| staged.store());
                     self.slow_names.watch(staged.bytes(), storing).await?;
                     self.pacer.after_checkpoint(sent.elapsed());
+                    self.room.send_modify(|it| it.saved(staged.bytes() as u64, live_bytes));
                     if !self.pacer.is_limited() {
                         let (bytes, stored) = (staged.bytes() as u64, writer.state_bytes());
                         backlog.send_modify(|it| it.add(bytes, stored, live_bytes));
@@ -181,14 +186,15 @@ impl Saver {
                 }
                 Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked"),
                 _ = changes.wait_for(|it| it.stops_input() != has_stopped_input).map(drop) => {}
+                _ = room.wait_for(|it| it.stops_input(is_compacting) != lacks_room).map(drop) => {}
             }
             while self.pacer.allows_merging()
                 && let Some(compaction) = writer.compaction()
             {
                 let (pacer, metrics) = (self.pacer.for_job(&compaction), self.metrics.clone());
                 let told = (writer.clone(), self.view.number, self.inbox.clone());
-                let backlog = backlog.clone();
-                compactions.spawn(compact(compaction, pacer, backlog, self.retry, metrics, told));
+                let limits = (backlog.clone(), self.room.clone());
+                compactions.spawn(compact(compaction, pacer, limits, self.retry, metrics, told));
             }
             if compactions.is_empty() {
                 backlog.send_modify(Backlog::clear);
@@ -196,6 +202,10 @@ impl Saver {
             let (view, is_behind) = (self.view.number, backlog.borrow().stops_input());
             if is_behind != std::mem::replace(&mut has_stopped_input, is_behind) {
                 self.inbox.tell(Event::CompactionBehind { view, is_behind }).await;
+            }
+            let is_short = self.room.borrow().stops_input(!compactions.is_empty());
+            if is_short != std::mem::replace(&mut lacks_room, is_short) {
+                self.inbox.tell(Event::StoreShort { view, is_short }).await;
             }
         }
     }
@@ -236,23 +246,31 @@ impl Saver {
 async fn compact(
     mut job: Compaction,
     pacer: Pacer,
-    backlog: watch::Sender<Backlog>,
+    (backlog, room): (watch::Sender<Backlog>, watch::Sender<Room>),
     retry: Retry,
     metrics: Metrics,
     (writer, view, inbox): (Writer, ViewNumber, Inbox),
 ) {
+    let is_limited = pacer.is_limited();
+    let may_rest = || is_limited || !room.borrow().is_crowded();
     let pacer =
         |job: &Compaction| if job.delays_purge() { pacer.for_purge() } else { pacer.clone() };
-    rest(&backlog, || pacer(&job).before_merging(job.step_bytes())).await;
+    if may_rest() {
+        rest(&backlog, || pacer(&job).before_merging(job.step_bytes())).await;
+    }
     let mut is_failing = false;
     loop {
+        drop(room.subscribe().wait_for(|it| !it.stops_compaction()).await);
         match watch_step(&backlog, &mut is_failing, job.step()).await {
             Ok(None) => return,
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
                 let stored = writer.state_bytes();
                 backlog.send_modify(|it| it.remove(bytes, stored));
-                rest(&backlog, || pacer(&job).after_merging(bytes, job.dead_bytes())).await;
+                room.send_modify(|it| it.wrote(bytes - job.dead_bytes()));
+                if may_rest() {
+                    rest(&backlog, || pacer(&job).after_merging(bytes, job.dead_bytes())).await;
+                }
             }
             Err(error) if error.is_transient() => sleep(retry.0).await,
             Err(damage) => {
