@@ -257,6 +257,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H88](H88.md) | Frequent views kept a worker that could not save | fixed |
 | [H91](H91.md) | A flaky link to the log filled it with copies of cuts | fixed |
 | [H92](H92.md) | One slow name could keep all workers from joining | fixed |
+| [H93](H93.md) | Two live OSDs waited for a dead one | fixed |
 
 ## Other broken promises
 

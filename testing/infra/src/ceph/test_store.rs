@@ -63,6 +63,9 @@ impl TestStore {
 
     /// Has one OSD for each of these.
     fn in_zones(zones: &[Option<&str>]) -> anyhow::Result<Self> {
+        // A replica that waits says why only here.
+        #[cfg(test)]
+        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let count = zones.len();
         let (dir, lease) = (tempfile::tempdir()?, Lease::acquire()?);
         let tools = Tools { dir: tools::default_dir() };
@@ -437,6 +440,23 @@ mod tests {
         rados(&store, &["stat", "only-on-two"]).map(drop)
     }
 
+    /// A stall can have two OSDs report each other, and a slow disk can have both step back.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn two_osds_return_although_only_a_dead_one_counts_as_up() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.await_caught_up()?;
+        let live = ["osd-0", "osd-2"];
+        ["osd-1", "osd-0", "osd-2"].into_iter().try_for_each(|node| store.freeze(node))?;
+        store.kill("osd-1")?;
+        for node in live {
+            let id = fs::read_to_string(store.data_dir(node)?.join("data/whoami"))?;
+            store.cli.ask(&["osd", "down", id.trim()]);
+        }
+        live.into_iter().try_for_each(|node| store.thaw(node))?;
+        rados(&store, &["create", "only-on-two"]).map(drop)
+    }
+
     /// Its placement groups then have peered, but do not serve.
     #[test]
     #[ignore = "slow: starts Ceph"]
@@ -477,6 +497,9 @@ mod tests {
     fn rados(store: &TestStore, words: &[&str]) -> anyhow::Result<String> {
         let mut rados = store.cli.program("rados");
         output(rados.args(["--rados-osd-op-timeout", "120", "--pool", ".rgw.root"]).args(words))
+            .with_context(|| {
+                format!("up: {:?}\n{}", store.cli.osd_map().map(|it| it.up()), store.logs())
+            })
     }
 
     /// Ceph would drop the damaged writes, and then roll the one good replica back to match.
