@@ -49,6 +49,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L38](L38.md) | Going back after a purge lost a dropped type's timers | fixed |
 | [L40](L40.md) | `--accept-replay-through` took writes that the version could not read | fixed |
 | [L42](L42.md) | `accept-loss` dropped events that came after the loss | fixed |
+| [L39](L39.md) | A repeated restore passed an old backup off as the newest | fixed |
 
 ## Wrong answers
 

@@ -81,23 +81,26 @@ fn choice(source: &Source) -> String {
     format!("{CHOICE}{:016x}-", xxhash_rust::xxh3::xxh3_64(options.as_bytes()))
 }
 
-/// "The newest" and "10 minutes ago" change their meaning. A run that continues another keeps that one's.
+/// "The newest" and "10 minutes ago" change their meaning. If they have since an earlier run began to fill
+/// the store, only the operator knows which backup is wanted.
 async fn choose(
     source: &Source,
     store: Option<&StoreAddress>,
 ) -> anyhow::Result<(Backups, Backup)> {
-    let Some(store) = store.filter(|it| it.folder().is_none_or(Path::exists)) else {
-        return source.open().await;
-    };
-    let (listed, choice) = (open_with_retries(store)?.list().await?, choice(source));
-    match listed.iter().filter_map(|it| it.name.strip_prefix(&choice)?.parse().ok()).min() {
-        Some(number) => {
-            let backups = source.from.open_existing()?;
-            let backup = backups.open(Some(number)).await.context("cannot continue the restore")?;
-            Ok((backups, backup))
+    let (backups, backup) = source.open().await?;
+    if let Some(store) = store.filter(|it| it.folder().is_none_or(Path::exists)) {
+        let (listed, choice) = (open_with_retries(store)?.list().await?, choice(source));
+        let numbers = listed.iter().filter_map(|it| it.name.strip_prefix(&choice)?.parse().ok());
+        let now = backup.name.number;
+        if let Some(earlier) = numbers.min().filter(|it: &u64| *it != now) {
+            bail!(
+                "these options now mean backup {now}, but an earlier run began to restore backup \
+                 {earlier} into this store. To go on with that one, give `--backup {earlier}` and no \
+                 `--until`. For backup {now}, use an empty store and a log that was never used"
+            );
         }
-        None => source.open().await,
     }
+    Ok((backups, backup))
 }
 
 async fn into_folder(backups: &Backups, backup: &Backup, dir: &Path) -> anyhow::Result<()> {

@@ -274,7 +274,7 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
     original.wipe("log-0").unwrap();
     original.revive("log-0").unwrap();
     assert_refused(&into(store), "needs an empty store");
-    // A restore that has failed half way goes on with its backup, although there is a newer one by now.
+    // A restore that has failed half way does not pass its backup off as the newest, but can go on with it.
     fs::write(&object, Vec::from_iter(intact.iter().map(|byte| !byte))).unwrap();
     assert_refused(&into(&empty_store), &name);
     fs::write(&object, intact).unwrap();
@@ -283,7 +283,10 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
             file.file_name().into_string().unwrap().replace("backup-000001", "backup-000009");
         fs::copy(file.path(), Path::new(&to).join(name)).unwrap();
     }
-    assert_eq!(run(&into(&empty_store)), position);
+    for _ in 0..2 {
+        assert_refused(&into(&empty_store), "--backup 1");
+        assert_eq!(run(&[&into(&empty_store)[..], &["--backup", "1"]].concat()), position);
+    }
     original.kill_everything().unwrap();
     fs::write(identity, old_identity).unwrap();
     fs::rename(dir.path().join("log-0"), format!("{new}/log-0")).unwrap();
