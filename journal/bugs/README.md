@@ -148,6 +148,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W93](W93.md) | A slow call was set aside after one interruption | fixed |
 | [W94](W94.md) | A logical `!` turned off the check of a cast | fixed |
 | [W95](W95.md) | A Rust client's `IndexMap` arrived sorted by key | fixed |
+| [W98](W98.md) | A call that computes between its guesses was set aside | fixed |
 | [W96](W96.md) | `accept-loss` missed most partitions of a moved topic | fixed |
 | [W97](W97.md) | After one accepted loss, a loss of older events was silent | fixed |
 

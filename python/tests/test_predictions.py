@@ -1,6 +1,9 @@
 """An ordinary purchase finishes in its first epoch, and still sees every change."""
 
+import contextlib
 import json
+import time
+from urllib.error import HTTPError
 from urllib.request import urlopen
 
 import pytest
@@ -320,6 +323,37 @@ def test_a_loop_on_a_row_that_an_earlier_call_changes_costs_no_recovery(tmp_path
                     outcomes = {json.loads(reply)["outcome"] for reply in replies}
             assert outcomes == {"committed"}
         assert cluster.logs().count(REPORTED) == 0
+
+
+REGIONS = """
+from epochwright import Entity
+
+class Region(Entity):
+    def number(self) -> int:
+        return int(self.key.split()[0])
+
+    def settle(self, regions: int, rounds: int) -> None:
+        for region in range(regions):
+            keys = [f"{region} {n} {self.key}" for n in range(40)]
+            seed = sum(Region(key).number() for key in keys)
+            for number in range(rounds):
+                seed = (seed * 31 + number) % 1000003
+"""
+
+
+@pytest.mark.slow
+def test_a_call_that_computes_between_its_guesses_commits_after_a_slow_one(tmp_path):
+    (app := tmp_path / "regions.py").write_text(REGIONS)
+    began, seed = time.thread_time(), 1
+    for number in range(2_000_000):
+        seed = (seed * 31 + number) % 1000003
+    second = 2_000_000 / (time.thread_time() - began)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=90) as client:
+        for key in range(6):
+            body = json.dumps({"regions": 1, "rounds": int(0.8 * second)}).encode()
+            with contextlib.suppress(HTTPError):
+                urlopen(f"{cluster.gateways[0]}/v1/read/region/{key}/settle", body).close()
+        client.entity("region", "all").settle(regions=8, rounds=int(0.09 * second))
 
 
 READERS = """

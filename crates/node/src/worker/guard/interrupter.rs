@@ -18,7 +18,8 @@ use super::CallGuard;
 /// A run is stopped once it has used this part of a limit since its last guess. One without a guess is
 /// stopped when this part of its time is left.
 const PART: u32 = 4;
-/// For this long afterwards, the function's runs of the same kind get only one tick of the watchdog.
+/// For this long afterwards, the function's runs of the same kind get only one tick of the watchdog, or
+/// [`PART`] times what they had used before their last guess. So one that really computes is seldom stopped twice.
 const IMPATIENCE: Duration = Duration::from_secs(60);
 
 /// What a run has used.
@@ -57,14 +58,13 @@ impl Interrupter {
         }
         let (before, limits) = (self.last_guess.1, self.guard.limits);
         let (kind, parts) = ((function, guesses > 0), if guesses > 0 { 1 } else { PART - 1 });
-        if used.cpu - before.cpu > *limits.call_time / PART * parts
-            || used.mib.saturating_sub(before.mib) > limits.call_memory / u64::from(PART)
-        {
+        let has_used_part = used.cpu - before.cpu > *limits.call_time / PART * parts
+            || used.mib.saturating_sub(before.mib) > limits.call_memory / u64::from(PART);
+        if has_used_part {
             self.stopped.insert(kind, Instant::now());
         }
-        if self.stopped.get(&kind).is_some_and(|at| at.elapsed() < IMPATIENCE)
-            && used.cpu > before.cpu
-        {
+        let is_impatient = self.stopped.get(&kind).is_some_and(|at| at.elapsed() < IMPATIENCE);
+        if has_used_part || is_impatient && used.cpu - before.cpu > before.cpu * PART {
             self.guard.interrupted.store(run, SeqCst);
             let _ = self.requests.try_send(());
         }
