@@ -307,6 +307,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B45](B45.md) | Actions waited behind continuations that emit to a blocked topic | fixed |
 | [B46](B46.md) | A method that returns `Result<&str>` no longer compiled | fixed |
 | [B47](B47.md) | A slow read that was polled stopped being answered | fixed |
+| [B50](B50.md) | Casts of some random numbers and hashes aborted | fixed |
 
 ## Shortfalls that the documents admitted
 

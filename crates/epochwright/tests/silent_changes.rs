@@ -143,6 +143,20 @@ impl Till {
         bytes
     }
 
+    fn key_hash(&self) -> Result<u64> {
+        Ok(u64::MAX)
+    }
+
+    pub fn draw(&self, seed: Option<u64>) -> Result<[u8; 5]> {
+        let chosen = match seed {
+            Some(seed) => seed + 1,
+            None => self.random(),
+        };
+        let (other, hash) = (if seed.is_some() { 1 } else { self.random() }, unsigned(-1));
+        let first = seed.unwrap_or(self.random()) as u8;
+        Ok([first, chosen as u8, other as u8, self.key_hash()? as u8, hash as u8])
+    }
+
     pub fn tell(&self, way: u8) {
         let note = Some(None);
         match way {
@@ -204,6 +218,7 @@ fn a_cast_of_bits_still_drops_some() {
     let kit = Kit::new(application!(Till));
     let bytes = kit.entity::<Till>("a").drop_bits(0x03_0201, Tier::Gold);
     assert_eq!(bytes, Ok(vec![2, 1, 255, 1, 2, 3, 1, 1, 255]));
+    assert_eq!(kit.entity::<Till>("a").draw(None).unwrap()[3..], [255; 2]);
 }
 
 #[test]

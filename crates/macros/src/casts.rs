@@ -13,10 +13,10 @@ use syn::{BinOp, Expr, ExprCast, Pat, Type};
 const MACROS: [&str; 8] =
     ["assert", "assert_eq", "assert_ne", "format", "json", "vec", "write", "writeln"];
 /// A function gives bits if it has one of these names, if its name begins with one of the next, or if it has
-/// one of the last as a word.
+/// one of the last as a word. So does a variable or a field whose name ends with such a word.
 const SOURCES: [&str; 3] = ["finish", "to_bits", "as_ptr"];
 const SOURCE_PREFIXES: [&str; 5] = ["wrapping_", "rotate_", "from_le_", "from_be_", "from_ne_"];
-const SOURCE_WORDS: [&str; 2] = ["random", "hash"];
+const SOURCE_WORDS: [&str; 3] = ["random", "hash", "digest"];
 /// A method with one of these words in its name gives what its closure returns. One of the next gives a count.
 const MAPPINGS: [&str; 6] = ["map", "fold", "reduce", "scan", "then", "else"];
 const COUNTS: [&str; 3] = ["count", "len", "position"];
@@ -58,11 +58,17 @@ impl Casts {
                 let maps = name.split('_').any(|word| MAPPINGS.contains(&word));
                 is_source(&it.method)
                     || self.is_bits(&it.receiver) && !COUNTS.contains(&&*name)
+                    || ["or", "unwrap_or", "map_or"].contains(&&*name)
+                        && it.args.first().is_some_and(|it| self.is_bits(it))
                     || maps && it.args.iter().any(gives_bits)
             }
-            Expr::Block(it) => {
-                matches!(it.block.stmts.last(), Some(syn::Stmt::Expr(last, None)) if self.is_bits(last))
+            Expr::Block(it) => self.ends_in_bits(&it.block),
+            Expr::If(it) => {
+                self.ends_in_bits(&it.then_branch)
+                    || it.else_branch.iter().any(|(_, it)| self.is_bits(it))
             }
+            Expr::Match(it) => it.arms.iter().any(|it| self.is_bits(&it.body)),
+            Expr::Try(it) => self.is_bits(&it.expr),
             Expr::Array(it) => it.elems.iter().any(|it| self.is_bits(it)),
             Expr::Index(it) => self.is_bits(&it.expr),
             Expr::Reference(it) => self.is_bits(&it.expr),
@@ -70,7 +76,12 @@ impl Casts {
                 matches!(&*it.func, Expr::Path(it) if it.path.segments.iter().any(|it| is_source(&it.ident)))
             }
             Expr::Path(_) | Expr::Field(_) => {
-                self.bits.contains(&expression.to_token_stream().to_string())
+                let name = expression.to_token_stream().to_string();
+                self.bits.contains(&name)
+                    || name
+                        .rsplit([' ', '_', '.'])
+                        .next()
+                        .is_some_and(|it| SOURCE_WORDS.contains(&it))
             }
             Expr::Cast(it) => matches!(*it.ty, Type::Ptr(_)) || self.is_bits(&it.expr),
             Expr::Group(it) => self.is_bits(&it.expr),
@@ -78,6 +89,10 @@ impl Casts {
             Expr::Unary(it) => self.is_bits(&it.expr),
             _ => false,
         }
+    }
+
+    fn ends_in_bits(&self, block: &syn::Block) -> bool {
+        matches!(block.stmts.last(), Some(syn::Stmt::Expr(last, None)) if self.is_bits(last))
     }
 
     /// A `!` may be a condition's, so it says nothing about what is then computed from it.
