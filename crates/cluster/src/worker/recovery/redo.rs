@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, PartitionId, Writes};
+use epochwright_engine::{Epoch, PartitionId, Writes, limits};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::output_reader::{LoggedOutput, OutputReader};
@@ -133,11 +133,13 @@ impl Redo {
             let members = membership.view.members.len();
             let (end, outputs) =
                 next_round(&cx.history, &cx.settings, members, gaps, self.filled, target);
+            let huge_bytes = cx.settings.unsaved_bytes.max(limits::TRANSACTION_BYTES / 2);
             if outputs.is_empty() {
                 self.finish_round(cx, replicas, end);
             } else if !replicas.make_room(
                 membership.view.number,
                 cx.settings.unsaved_bytes,
+                outputs.iter().any(|(.., seal)| seal.bytes > huge_bytes),
                 &mut cx.effects,
             ) {
                 return Ok(false);

@@ -38,6 +38,7 @@ impl Replicas {
         &mut self,
         view: ViewNumber,
         running_limit: usize,
+        has_huge_output: bool,
         effects: &mut VecDeque<Effect>,
     ) -> bool {
         let loaded = self.all.values_mut().filter(|replica| replica.is_loaded_as_owner);
@@ -45,7 +46,9 @@ impl Replicas {
             Contents::Held(standby) => Some((standby.partition().unsaved_bytes(), standby)),
             _ => None,
         }));
-        let (ahead, limit) = (&mut self.ahead, running_limit.saturating_mul(LIMIT_FACTOR));
+        // No worker takes a huge write while any is above its limit, so as many workers never wait here for one.
+        let factor = if has_huge_output { 1 } else { LIMIT_FACTOR };
+        let (ahead, limit) = (&mut self.ahead, running_limit.saturating_mul(factor));
         let unsaved = ahead.bytes_in_flight + loaded.iter().map(|(bytes, _)| bytes).sum::<usize>();
         if unsaved > limit && ahead.bytes_in_flight == 0 {
             loaded.sort_by_key(|(bytes, _)| Reverse(*bytes));
