@@ -313,7 +313,13 @@ def test_a_loop_on_a_row_that_an_earlier_call_changes_costs_no_recovery(tmp_path
             calls = [("coach", "aim", {"others": keys, "goal": turn})]
             calls += [(key, function, {"start": turn}) for key in keys]
             lines = [
-                {"id": f"{turn} {key}", "entity": "racer", "key": key, "function": name, "args": args}
+                {
+                    "id": f"{turn} {key}",
+                    "entity": "racer",
+                    "key": key,
+                    "function": name,
+                    "args": args,
+                }
                 for key, name, args in calls
             ]
             body = "\n".join(map(json.dumps, lines)).encode()
