@@ -260,6 +260,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H91](H91.md) | A flaky link to the log filled it with copies of cuts | fixed |
 | [H92](H92.md) | One slow name could keep all workers from joining | fixed |
 | [H93](H93.md) | Two live OSDs waited for a dead one | fixed |
+| [H94](H94.md) | One nearly full disk and one dead replica stopped all commits | fixed |
 
 ## Other broken promises
 

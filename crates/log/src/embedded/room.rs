@@ -7,6 +7,8 @@
 //! A segment of a replica's journal is freed only once its live records have been copied, so that takes space
 //! first. One segment's copy still fits when all else has stopped.
 
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
 use nix::sys::statvfs::statvfs;
@@ -39,10 +41,12 @@ impl Room {
     pub(super) fn measure(folder: &Folder) -> Room {
         let disk = statvfs(folder.root()).ok();
         disk.filter(|disk| disk.blocks() > 0).map_or(Room::UNKNOWN, |disk| {
-            let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size());
-            let reserve = TUNING.replica.reserve_bytes.min(bytes(disk.blocks()) / 2);
-            let room = Room { free: bytes(disk.blocks_available()), reserve, ..Room::UNKNOWN };
-            if room.is_short() { Room { budget: reserve / 8, ..room } } else { room }
+            let free = disk.blocks_available().saturating_mul(disk.fragment_size());
+            // What others have taken of the disk is not the log's to reserve.
+            let most = 2 * TUNING.replica.reserve_bytes;
+            let size = free + bytes_in(folder.root(), most.saturating_sub(free));
+            let room = Room { free, reserve: size.min(most) / 2, ..Room::UNKNOWN };
+            if room.is_short() { Room { budget: room.reserve / 8, ..room } } else { room }
         })
     }
 
@@ -55,7 +59,7 @@ impl Room {
         let tuning = &TUNING.replica;
         match self.reserve {
             0 => tuning.segment_bytes,
-            reserve => tuning.segment_bytes * reserve / tuning.reserve_bytes,
+            reserve => (tuning.segment_bytes * reserve / tuning.reserve_bytes).max(1 << 20),
         }
     }
 
@@ -99,6 +103,20 @@ impl Room {
             Space::Enough
         }
     }
+}
+
+/// The size of the files under `folder`. It stops counting at `enough`.
+fn bytes_in(folder: &Path, enough: u64) -> u64 {
+    let (mut entries, mut sum) = (fs::read_dir(folder).into_iter().flatten().flatten(), 0);
+    while sum < enough
+        && let Some(entry) = entries.next()
+    {
+        sum += entry.metadata().map_or(0, |it| match it.is_dir() {
+            true => bytes_in(&entry.path(), enough - sum),
+            false => it.len(),
+        });
+    }
+    sum
 }
 
 /// The room at the last look, less what has been appended since. Its watchers wake when the [`Space`] changes.

@@ -187,3 +187,15 @@ async fn a_snapshot_that_does_not_fit_leaves_room_for_the_trims() {
     replicas.kill(leader).await;
     append(&replicas, Stream::Control, "a later record").await;
 }
+
+#[tokio::test]
+async fn a_disk_that_something_else_has_nearly_filled_still_makes_a_majority() {
+    let mut replicas = on_small_disks().await;
+    fs::write(replicas.folder(0).with_file_name("other"), vec![0; 52 << 20]).unwrap();
+    replicas.kill(1).await;
+    sleep(Duration::from_secs(3)).await;
+    let log = replicas.client().await;
+    await_space(&*log, Space::Enough).await;
+    append(&replicas, Stream::Shard(0), "a call").await;
+    publish(&*log.topics(), "a", &[message(0, 1)]).await;
+}

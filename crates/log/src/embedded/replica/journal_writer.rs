@@ -19,6 +19,7 @@ use super::guard::Promises;
 use super::health::Health;
 use super::witness::Witness;
 use crate::embedded::folder::{self, Folder};
+use crate::embedded::room::Room;
 use crate::embedded::stream_files::StreamFiles;
 use crate::tuning::TUNING;
 
@@ -91,6 +92,7 @@ impl JournalWriter {
         for entries in entries.chunk_by(share_a_write) {
             if is_erasure(&entries[0]) || self.is_segment_full() {
                 self.persist(|writer| writer.files.roll())?;
+                self.segment_bytes = Room::measure(&self.folder).segment_bytes();
                 self.fill = rand::random_range(0.7..1.0);
             }
             let first = entries[0].log_id.index;
