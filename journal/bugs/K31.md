@@ -4,6 +4,6 @@
 
 **Seen.** With Kafka's defaults, a frozen broker stops commits for 9 to 11 s, and can for over a minute. After a crash of all three brokers, Kafka may need all three. Without racks or rights, one damaged record needs a repair by hand.
 
-**Still open.** No fix was tried.
+**Still open.** Those waits are between Kafka's own controllers and brokers, and no client can set their timeouts. An election does not end them, since a frozen follower stays in sync. [H30](H30.md) has the attempt to remove such a broker, which was undone.
 
-**Test.** None. A script would have to start Kafka and then wait for over 30 s, and a frozen broker usually stays within that. [H30](H30.md) has scripts for a slow and an unreachable broker.
+**Test.** `testing/known-bugs/own-kafka-waits-for-a-frozen-broker.py` freezes each broker in turn, with Kafka's defaults. It fails only in the long case. In our one run it held, with waits of 14.7, 8.3 and 11.5 s.

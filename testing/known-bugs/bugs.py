@@ -21,6 +21,7 @@ BUGS = [
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("B20", "timers-wait-for-a-refused-topic.py"),
+    Bug("K31", "own-kafka-waits-for-a-frozen-broker.py", is_intermittent=True),
     Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
     Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
