@@ -24,8 +24,15 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    /// The two tokens without names have numbers above all others, and never the same.
     pub(crate) fn client(&self) -> Client {
-        Client(self.token.map_or(0, |[low, high, ..]| u16::from_le_bytes([low, high])))
+        Client(match (&self.grant, self.token) {
+            (Some(grant), _) => grant.number,
+            (None, Some([low, high, ..])) => {
+                (Grant::MAX_NUMBER + 1) | u16::from_le_bytes([low, high]) << 1 | u16::from(self.only_calls)
+            }
+            (None, None) => 0,
+        })
     }
 
     /// A token that may call anything may import. The notes are about request IDs, and are confined as those are.

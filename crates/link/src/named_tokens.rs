@@ -2,7 +2,7 @@
 //!
 //! They are kept in one file in the credentials folder, which has only their hashes. Nodes reload it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -33,9 +33,15 @@ pub struct Grant {
     /// Allow status, metrics and the console's data
     #[arg(long)]
     pub admin: bool,
+    /// Tells its calls from those of other tokens. All who load the same file give it the same.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub number: u16,
 }
 
 impl Grant {
+    pub const MAX_NUMBER: u16 = u16::MAX / 2;
+
     pub fn may_call(&self, entity: &str, function: &str) -> bool {
         self.functions.iter().any(|pattern| match pattern.split_once('.') {
             Some((kind, name)) => kind == entity && (name == function || name == "*"),
@@ -88,14 +94,29 @@ struct Entry {
     allows: Grant,
 }
 
+/// Each token gets the first free number from where its hash points, so few change with the file.
+fn numbered(entries: impl Iterator<Item = Entry>) -> anyhow::Result<NamedTokens> {
+    let (mut tokens, mut taken) = (NamedTokens::new(), BTreeSet::new());
+    for Entry { hash, allows } in entries {
+        let hash: blake3::Hash = hash.parse()?;
+        let [low, high, ..] = *hash.as_bytes();
+        if taken.len() == usize::from(Grant::MAX_NUMBER) {
+            taken.clear();
+        }
+        let mut number = u16::from_le_bytes([low, high]) % Grant::MAX_NUMBER + 1;
+        while !taken.insert(number) {
+            number = number % Grant::MAX_NUMBER + 1;
+        }
+        tokens.insert(hash, Arc::new(Grant { number, ..allows }));
+    }
+    Ok(tokens)
+}
+
 impl Credentials {
     /// There are none while the file cannot be read, since it may hold a revocation.
     pub fn named_tokens(&self) -> anyhow::Result<Reloaded<NamedTokens>> {
         let folder = self.clone();
-        let load = move || {
-            let index = |Entry { hash, allows }| Ok((hash.parse()?, Arc::new(allows)));
-            folder.entries()?.into_values().map(index).collect()
-        };
+        let load = move || numbered(folder.entries()?.into_values());
         Reloaded::watch_or(vec![self.file(FILE)], load, |error, is_news| {
             if is_news {
                 tracing::error!("refusing every named token until this is mended: {error:#}");
@@ -201,5 +222,17 @@ impl NamedTokenArgs {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_whose_hashes_begin_alike_get_different_numbers() {
+        let entry = |n| Entry { hash: format!("fe7f{n:060x}"), allows: Grant::default() };
+        let numbers = numbered((0..3).map(entry)).unwrap().into_values().map(|it| it.number);
+        assert_eq!(BTreeSet::from_iter(numbers), [1, 2, Grant::MAX_NUMBER].into());
     }
 }

@@ -20,7 +20,7 @@ const HOT_SHARE: f64 = 0.125;
 /// two names collide could as well have called the other.
 pub type Flow = u32;
 
-/// The flow of requests that run nothing, such as lookups. They are never shed.
+/// Stands for the function of requests that run nothing, such as lookups. They are never shed.
 pub(super) const NO_FLOW: Flow = 0;
 /// Hot entities are found among about this many of the most recently sampled calls.
 const SAMPLES: usize = 1024;
@@ -98,12 +98,12 @@ impl Waiting {
         if self.is_sorted() {
             return;
         }
-        let calls = self.batch.located().map(|(request, bytes)| match request.action {
-            Action::Run(call) => {
-                let flows = Flows::of(call.entity, call.key, call.function);
-                (flows.of_client(Client::of_ticket(request.ticket)), bytes)
-            }
-            _ => (Flows { entity: NO_FLOW, function: NO_FLOW, client: Client(0) }, bytes),
+        let calls = self.batch.located().map(|(request, bytes)| {
+            let flows = match request.action {
+                Action::Run(call) => Flows::of(call.entity, call.key, call.function),
+                _ => Flows { entity: NO_FLOW, function: NO_FLOW, client: Client(0) },
+            };
+            (flows.of_client(Client::of_ticket(request.ticket)), bytes)
         });
         let (calls, mut groups) = (Vec::from_iter(calls), BTreeMap::<_, VecDeque<_>>::new());
         let hot = entities.count(&calls);

@@ -30,7 +30,6 @@
 //! The cut names the calls that an epoch took, and its plan names those that were shed. So a replay
 //! needs none of this.
 
-mod clients;
 mod flows;
 mod size;
 mod usage;
@@ -38,7 +37,7 @@ mod usage;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use clients::Client;
+pub use epochwright_engine::Client;
 use epochwright_engine::{Batch, Trend};
 pub use flows::{Flow, Flows, Waiting};
 use flows::{HotEntities, NO_FLOW};
@@ -174,9 +173,9 @@ impl Scheduler {
             // Rates leave out calls that never run, and those too can fill a queue.
             let is_stuck = now - record.read_at > sizer.tuning.hopeless_wait / 2;
             for group in &record.groups {
-                if sizer.has_high_rate(group.function, group.client)
-                    || is_stuck && !group.calls.is_empty()
-                {
+                let counts = sizer.has_high_rate(group.function, group.client)
+                    || is_stuck && !group.calls.is_empty();
+                if counts && group.function != NO_FLOW {
                     counted.insert(group.flow);
                 }
                 let work = group.calls.len() as f64 * sizer.weight(group.function);
@@ -248,7 +247,7 @@ impl Scheduler {
                 *share -= calls as f64 * weight;
                 usage.started += calls as u64;
                 *usage.chosen.entry((group.function, group.client)).or_default() += calls as u64;
-                if longest != NO_FLOW && ![longest, NO_FLOW].contains(&group.flow) {
+                if longest != NO_FLOW && group.flow != longest && group.function != NO_FLOW {
                     usage.other_calls += calls as u64;
                 }
                 calls

@@ -164,8 +164,8 @@ impl Attempt {
     }
 
     pub(super) fn budget_key(&self) -> BudgetKey {
-        let Transaction { root, function, order, .. } = &self.transaction;
-        BudgetKey { entity: root.hash(), function: *function, order: *order }
+        let Transaction { root, order, .. } = &self.transaction;
+        BudgetKey { entity: root.hash(), flow: self.transaction.flow(), order: *order }
     }
 
     /// The entities to copy for its next run.
@@ -211,7 +211,7 @@ impl Attempt {
             false if self.transaction.is_out_of_time() => Status::SetAside,
             false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
                 Status::Deferred(_)
-                    if cx.policy.slow_functions.contains(&self.transaction.function) =>
+                    if cx.policy.slow_flows.contains(&self.transaction.flow()) =>
                 {
                     Status::Deferred(Lane::Serial)
                 }
@@ -266,7 +266,7 @@ impl Attempt {
             }
             self.is_slow |= policy.note_time(self.budget_key(), took);
             if self.is_slow_itself() {
-                policy.slow_functions.insert(self.transaction.function);
+                policy.slow_flows.insert(self.transaction.flow());
             }
         }
         state.charge(self.transaction.root.hash(), Work::Run);

@@ -7,6 +7,9 @@
 //! there are, the functions' budgets bound a step. A function that has used little of an entity's account
 //! passes those that have exhausted it.
 //!
+//! Each [`Client`] has accounts of its own, so none waits or is shed for another's calls. The second that
+//! is charged for an entity or a function in a step gets half of the budget, the third a third, and so on.
+//!
 //! A backlog is kept short, since later calls wait behind it. But a *burst*, which came within a few epochs,
 //! may keep a long one, or each time that its client sent it again would finish only a few more calls.
 //! Later calls then have a backlog of their own, and half of the budget. If they fill that backlog too, this
@@ -29,10 +32,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crate::model::transaction::{Lane, Order, Transaction};
+use crate::model::transaction::{Flow, Lane, Order, Transaction};
 use crate::step::failure::Cause;
 use crate::tuning::TUNING;
-use crate::{FunctionId, Monitor};
+use crate::{Client, FunctionId, Monitor};
 
 /// All the runs of one call together may take this many times the limit on one run.
 const RUNS_OF_TIME: u16 = 8;
@@ -71,12 +74,14 @@ impl Transaction {
 pub(crate) struct BudgetKey {
     /// The hash of the entity's key.
     pub(crate) entity: u64,
-    pub(crate) function: FunctionId,
+    pub(crate) flow: Flow,
     pub(crate) order: Order,
 }
 
+type Name = (Subject, Client);
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Name {
+enum Subject {
     Entity(u64),
     Function(FunctionId, Lane),
 }
@@ -90,10 +95,10 @@ struct Limits {
 
 impl BudgetKey {
     fn accounts(self, limits: Limits) -> [(Name, Duration); 2] {
-        let function = Name::Function(self.function, self.order.lane());
+        let (function, client) = (Subject::Function(self.flow.0, self.order.lane()), self.flow.1);
         let least = if self.order.is_timer() { limits.for_timers } else { Duration::ZERO };
-        [(Name::Entity(self.entity), limits.per_entity), (function, TUNING.budget.per_function)]
-            .map(|(name, budget)| (name, budget.max(least)))
+        [(Subject::Entity(self.entity), limits.per_entity), (function, TUNING.budget.per_function)]
+            .map(|(subject, budget)| ((subject, client), budget.max(least)))
     }
 }
 
@@ -103,6 +108,8 @@ struct Account {
     /// The first transaction that was charged. Charges come in order, so while it runs, no other
     /// has been charged.
     first: Option<Order>,
+    /// How many other clients had an account for the same subject when this one started.
+    rank: u32,
     spent: Duration,
     spent_by: BTreeMap<FunctionId, Duration>,
     /// Unlike time, these are never due to a thread that was preempted.
@@ -122,7 +129,7 @@ struct Account {
 struct Burst {
     /// That of the first.
     arrival: u32,
-    functions: BTreeSet<FunctionId>,
+    flows: BTreeSet<Flow>,
     /// Some of them have not been shed.
     is_kept: bool,
     /// The account now serves later calls.
@@ -133,9 +140,9 @@ struct Burst {
 #[derive(Default)]
 pub(crate) struct Backlogs {
     /// Each entry of these three has the number of epochs until it is forgotten.
-    overloads: BTreeMap<FunctionId, u32>,
+    overloads: BTreeMap<Flow, u32>,
     /// Each also has the least that its calls have cost in one step.
-    bursts: BTreeMap<FunctionId, (u32, Duration)>,
+    bursts: BTreeMap<Flow, (u32, Duration)>,
     /// The accounts that a burst shares with later calls.
     shared: BTreeMap<Name, u32>,
     /// By age.
@@ -163,8 +170,8 @@ impl Backlogs {
         both.map_or(order.age(), |(now, then)| now.wrapping_sub(*then))
     }
 
-    pub(super) fn has_burst(&self, function: FunctionId) -> bool {
-        self.bursts.contains_key(&function)
+    pub(super) fn has_burst(&self, flow: Flow) -> bool {
+        self.bursts.contains_key(&flow)
     }
 }
 
@@ -183,19 +190,19 @@ impl Account {
         }
         let Some(Backlogs { overloads, bursts, .. }) = backlogs else { return false };
         let burst = self.burst.get_or_insert(Burst { arrival, ..Burst::default() });
-        burst.functions.insert(call.function);
+        burst.flows.insert(call.flow);
         let has_piled_up = !burst.is_kept && 2 * (others + 1) < self.waiting;
-        if has_piled_up || burst.is_overtaken || overloads.contains_key(&call.function) {
-            overloads.extend(burst.functions.iter().map(|it| (*it, TUNING.budget.burst_epochs)));
+        if has_piled_up || burst.is_overtaken || overloads.contains_key(&call.flow) {
+            overloads.extend(burst.flows.iter().map(|it| (*it, TUNING.budget.burst_epochs)));
             return false;
         }
         // A burst lasts for hundreds of steps, and in some of those the machine is busy.
-        let cost = bursts.get(&call.function).map_or(cost, |(_, least)| cost.min(*least));
+        let cost = bursts.get(&call.flow).map_or(cost, |(_, least)| cost.min(*least));
         if cost * self.waiting > TUNING.budget.max_burst {
             return false;
         }
         burst.is_kept = true;
-        bursts.insert(call.function, (TUNING.budget.burst_epochs, cost));
+        bursts.insert(call.flow, (TUNING.budget.burst_epochs, cost));
         true
     }
 
@@ -214,8 +221,9 @@ impl Account {
     }
 
     fn is_spent(&self, budget: Duration) -> bool {
+        let parts = self.rank + 1;
         self.spent
-            > if self.is_expensive() { budget } else { budget.max(TUNING.budget.max_backlog) }
+            > if self.is_expensive() { budget / parts } else { budget.max(TUNING.budget.max_backlog) }
             || self.bytes > TUNING.budget.max_bytes
     }
 }
@@ -260,8 +268,8 @@ impl Budget {
     }
 
     /// The oldest transaction whose overdraft holds this one up, which may be itself.
-    fn overdrawn_by(&self, BudgetKey { function, order, .. }: BudgetKey) -> Option<Order> {
-        let same = self.overdrafts.iter().filter(|it| it.function == function);
+    fn overdrawn_by(&self, BudgetKey { flow, order, .. }: BudgetKey) -> Option<Order> {
+        let same = self.overdrafts.iter().filter(|it| it.flow == flow);
         same.map(|it| it.order).filter(|it| it.lane() == order.lane() && *it <= order).min()
     }
 
@@ -291,10 +299,13 @@ impl Budget {
             time.saturating_sub(TUNING.budget.free_time) + TUNING.budget.time_per_byte * bytes;
         for (name, _) in budget_key.accounts(self.limits) {
             if !cost.is_zero() {
-                let account = self.accounts.entry(name).or_default();
+                let account = match self.accounts.get_mut(&name) {
+                    Some(account) => account,
+                    None => self.open(name),
+                };
                 account.first.get_or_insert(budget_key.order);
                 account.spent += cost;
-                *account.spent_by.entry(budget_key.function).or_default() += cost;
+                *account.spent_by.entry(budget_key.flow.0).or_default() += cost;
                 account.bytes += bytes as usize;
                 let [first, second] = account.longest;
                 account.longest = [first.max(cost), second.max(first.min(cost))];
@@ -304,6 +315,12 @@ impl Budget {
             }
         }
         cost > TUNING.budget.per_function
+    }
+
+    fn open(&mut self, name @ (subject, _): Name) -> &mut Account {
+        let others = self.accounts.range((subject, Client(0))..=(subject, Client(u16::MAX)));
+        let account = Account { rank: others.count() as u32, ..Account::default() };
+        self.accounts.entry(name).or_insert(account)
     }
 
     /// Whether the budget allows optional work.
@@ -336,7 +353,7 @@ impl Budget {
         let mut verdict = Ok(());
         for (name, budget) in self.shares(budget_key) {
             let Some(account) = self.accounts.get_mut(&name) else { continue };
-            if account.spent_by.get(&budget_key.function) < Some(&TUNING.budget.passing) {
+            if account.spent_by.get(&budget_key.flow.0) < Some(&TUNING.budget.passing) {
                 continue;
             }
             if let Some(backlogs) = backlogs.as_deref_mut()
@@ -345,7 +362,7 @@ impl Budget {
                 backlogs.shared.insert(name, TUNING.budget.burst_epochs);
                 if self.shared.contains(&name) {
                     let (burst, bytes) = (account.burst.take(), account.bytes);
-                    *account = Account { burst, bytes, ..Account::default() };
+                    *account = Account { burst, bytes, rank: account.rank, ..Account::default() };
                 }
             }
             if !account.is_spent(budget) {
@@ -371,7 +388,7 @@ mod tests {
     fn shed_after(millis: [u64; 3]) -> usize {
         let mut budget = Budget::new(Duration::ZERO, true, Duration::ZERO);
         let key =
-            |n: u8| BudgetKey { entity: n.into(), function: FunctionId(0), order: Order(n.into()) };
+            |n: u8| BudgetKey { entity: n.into(), flow: (FunctionId(0), Client(0)), order: Order(n.into()) };
         for (n, millis) in (0..).zip(millis) {
             budget.charge(key(n), budget.since + Duration::from_millis(millis), 0);
         }

@@ -66,12 +66,12 @@ impl Optimistic {
             let PackedTransaction {
                 order,
                 request,
-                history: DeferralHistory { is_traced, .. },
+                history: DeferralHistory { is_traced, client, .. },
                 ..
             } = *packed;
             let chain = (request.short() as u32).to_le_bytes();
             let header =
-                VisitHeader { order, request, chain, aborted: false, allowance: 0, is_traced };
+                VisitHeader { order, request, chain, aborted: false, allowance: 0, is_traced, client };
             let local = all.push_mut(LocalTransaction {
                 attempt: Attempt::new(packed, cx),
                 header,

@@ -259,7 +259,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             return self.mark_valid(visit, after);
         }
         let budget_key =
-            BudgetKey { entity: key.hash(), function: visit.function, order: header.order };
+            BudgetKey { entity: key.hash(), flow: (visit.function, header.client), order: header.order };
         if self.cx.directives.sheds_visit(header.request, visit.function) {
             return VisitResult::Fails(Cause::Overloaded);
         }

@@ -238,7 +238,7 @@ impl Serial {
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.stats.serial += 1;
         if attempt.is_slow_itself() {
-            cx.policy.rest(attempt.transaction.function);
+            cx.policy.rest(attempt.transaction.flow());
         }
         None
     }

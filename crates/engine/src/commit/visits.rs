@@ -12,14 +12,14 @@ use crate::model::transaction::Order;
 use crate::run::{Addition, CopyRequest, Footprint, Operations, Run, first_function};
 use crate::step::failure::Chain;
 use crate::tuning::TUNING;
-use crate::{Abort, FunctionId, RequestHash, WorkerIndex};
+use crate::{Abort, Client, FunctionId, RequestHash, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 use std::ops::Range;
 
 /// What every owner must know of a transaction.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "ByteArray<31>", into = "ByteArray<31>")]
+#[serde(from = "ByteArray<33>", into = "ByteArray<33>")]
 pub(crate) struct VisitHeader {
     pub(crate) order: Order,
     pub(super) request: RequestHash,
@@ -31,26 +31,29 @@ pub(crate) struct VisitHeader {
     pub(super) allowance: u8,
     /// Its gateway wants a span for each function.
     pub(super) is_traced: bool,
+    pub(super) client: Client,
 }
 
-impl From<VisitHeader> for ByteArray<31> {
+impl From<VisitHeader> for ByteArray<33> {
     #[inline]
     fn from(
-        VisitHeader { order, request, chain, aborted, allowance, is_traced }: VisitHeader,
+        VisitHeader { order, request, chain, aborted, allowance, is_traced, client }: VisitHeader,
     ) -> Self {
         let rest = [aborted.into(), allowance, is_traced.into()];
-        join([&order.0.to_le_bytes(), &request.0.to_le_bytes(), &chain, &rest])
+        join([&order.0.to_le_bytes(), &request.0.to_le_bytes(), &chain, &rest, &client.0.to_le_bytes()])
     }
 }
 
-impl From<ByteArray<31>> for VisitHeader {
+impl From<ByteArray<33>> for VisitHeader {
     #[inline]
-    fn from(bytes: ByteArray<31>) -> Self {
+    fn from(bytes: ByteArray<33>) -> Self {
         let rest = &mut &bytes[..];
         let order = Order(i64::from_le_bytes(take(rest)));
         let (request, chain) = (RequestHash(u128::from_le_bytes(take(rest))), take(rest));
         let [aborted, allowance, is_traced] = take(rest);
-        Self { order, request, chain, aborted: aborted != 0, allowance, is_traced: is_traced != 0 }
+        let client = Client(u16::from_le_bytes(take(rest)));
+        let (aborted, is_traced) = (aborted != 0, is_traced != 0);
+        Self { order, request, chain, aborted, allowance, is_traced, client }
     }
 }
 

@@ -13,7 +13,7 @@ use crate::model::request::CheckedCall;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
 use crate::run::erasure::{ERASER, Erasure};
 use crate::step::outbox::{likely_messages, messages};
-use crate::{Action, Batch, PeerBatch, Refusal, Refusals, Request, RequestHash};
+use crate::{Action, Batch, Client, PeerBatch, Refusal, Refusals, Request, RequestHash};
 
 /// A request on its way to the owner of its ID, or an [`Erasure`] to the owner of its entity.
 #[derive(Serialize, Deserialize)]
@@ -63,8 +63,8 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
                 continue;
             }
             if let (Action::Run(call), None) = (action, refusal) {
-                let is_traced = ticket & Request::TRACED != 0;
-                let history = DeferralHistory { is_traced, ..DeferralHistory::default() };
+                let (client, is_traced) = (Client::of_ticket(ticket), ticket & Request::TRACED != 0);
+                let history = DeferralHistory { client, is_traced, ..DeferralHistory::default() };
                 send_call(Order::new(slot), hash, history, call.into(), cx);
                 cx.outbox.summary.has_new_calls = true;
             }

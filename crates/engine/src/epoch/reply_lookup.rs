@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::model::expiry;
 use crate::model::waiter::{Answers, Waiter};
 use crate::tuning::TUNING;
-use crate::{Answer, PartitionId, Reservation, Retention};
+use crate::{Answer, Client, PartitionId, Reservation, Retention};
 
 /// A lookup in the store, which fills in `reply` if it finds one.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +43,7 @@ impl ReplyLookup {
 pub(crate) struct ReplyLookups {
     waiting: BTreeMap<Vec<u8>, BTreeSet<Waiter>>,
     pub(crate) waiters: usize,
+    waiters_by_client: BTreeMap<Client, usize>,
     pub(crate) unasked: Vec<ReplyLookup>,
     pub(crate) answered: Vec<ReplyLookup>,
     cleared: BTreeSet<Vec<u8>>,
@@ -73,13 +74,16 @@ impl ReplyLookups {
         waiter: Waiter,
         answers: &mut Answers,
     ) {
-        if self.waiters < TUNING.replies.max_lookups {
+        // One client alone may reach the limit, which leaves a quarter as much to the others.
+        let own = self.waiters_by_client.entry(Client::of_ticket(waiter.ticket)).or_default();
+        if *own + 4 * self.waiters < 5 * TUNING.replies.max_lookups {
             let waiters = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
                 let (id, room) = (id.clone(), self.room.clone());
                 self.unasked.push(ReplyLookup { partition, id, room, ..ReplyLookup::default() });
                 BTreeSet::new()
             });
-            self.waiters += usize::from(waiters.insert(waiter));
+            let new = usize::from(waiters.insert(waiter));
+            (self.waiters, *own) = (self.waiters + new, *own + new);
         } else if waiter.fingerprint.is_some() {
             answers.send(waiter, &Answer::Shed);
         } else {
@@ -92,6 +96,7 @@ impl ReplyLookups {
         for ReplyLookup { id, reply, is_deferred, is_damaged, .. } in self.answered.drain(..) {
             for waiter in self.waiting.remove(&id).expect("each lookup is answered once") {
                 self.waiters -= 1;
+                *self.waiters_by_client.entry(Client::of_ticket(waiter.ticket)).or_default() -= 1;
                 match (&reply, waiter.fingerprint) {
                     // The store may have dropped the reply while it was being asked.
                     _ if expiry::has_expired(&id, time) => answers.send(waiter, &Answer::IdExpired),
@@ -109,6 +114,25 @@ impl ReplyLookups {
                 }
                 self.cleared.insert(id);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GatewayId;
+
+    #[test]
+    fn one_clients_lookups_leave_room_for_anothers() {
+        let (mut lookups, mut answers) = (ReplyLookups::default(), Answers::new(Reservation::default()));
+        let most = TUNING.replies.max_lookups;
+        for (client, count, waiters) in [(Client(1), 2 * most, most), (Client(2), 9, most + 9)] {
+            for ticket in (0..count as u64).map(|number| client.ticket(number)) {
+                let waiter = Waiter { gateway: GatewayId(1), ticket, fingerprint: None };
+                lookups.ask(0, b"id", waiter, &mut answers);
+            }
+            assert_eq!(lookups.waiters, waiters);
         }
     }
 }

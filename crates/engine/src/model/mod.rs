@@ -2,6 +2,7 @@
 
 pub(crate) mod action;
 pub(crate) mod application;
+pub(crate) mod client;
 pub(crate) mod description;
 pub(crate) mod diagnostic;
 pub(crate) mod encoding;

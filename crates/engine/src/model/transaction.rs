@@ -3,10 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::key::{EntityKey, KeyRef};
-use crate::{FunctionId, Invocation, Json, RequestHash};
+use crate::{Client, FunctionId, Invocation, Json, RequestHash};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 pub(crate) type Slot = u32;
+
+/// One client's calls of one function.
+pub(crate) type Flow = (FunctionId, Client);
 
 /// Where a transaction runs in an epoch. The lanes take effect in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,6 +84,8 @@ pub(crate) struct DeferralHistory {
     pub(crate) waits: u16,
     /// The sum of its runs' [shares](crate::Monitor::take_time_used) of the limit on time.
     pub(crate) time_used: u16,
+    /// Whose time budgets it uses.
+    pub(crate) client: Client,
     /// Its gateway wants a span for each function.
     pub(crate) is_traced: bool,
     /// It came while memory was short. It may finish only in the serial lane, where all its writes are
@@ -100,6 +105,11 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
+    /// What names the calls that share its function's time budget.
+    pub(crate) fn flow(&self) -> Flow {
+        (self.function, self.history.client)
+    }
+
     pub(crate) fn invocation(&self) -> Invocation<'_> {
         let Self { function, root, arguments, .. } = self;
         Invocation { function: *function, key: root.name(), arguments, result_used: true }

@@ -234,8 +234,8 @@ impl Reads {
                 return self.answer(read.waiter, &Answer::set_aside(position, false));
             }
         };
-        let (entity, function) = (transaction.root.hash(), transaction.function);
-        let budget_key = BudgetKey { entity, function, order: transaction.order };
+        let flow = (transaction.function, crate::Client::of_ticket(read.waiter.ticket));
+        let budget_key = BudgetKey { entity: transaction.root.hash(), flow, order: transaction.order };
         match self.budget.admit(budget_key, None) {
             Ok(()) => read.queued_since = None,
             Err(cause) => {

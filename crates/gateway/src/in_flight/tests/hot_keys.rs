@@ -197,3 +197,16 @@ fn an_overloaded_key_is_noticed_although_its_epochs_are_as_long_as_pauses() {
     let served = run.total(6000..12_000, |seen| seen.committed);
     assert!(served < 45_000, "{served}");
 }
+
+#[test]
+fn one_tokens_lookup_passes_the_queue_of_anothers() {
+    let mut record = BatchWriter::new(GatewayId(0));
+    for client in std::iter::repeat_n(Client(1), 100_000).chain([Client(2)]) {
+        record.push(&Request { ticket: client.ticket(0), id: "i", action: Action::Lookup });
+    }
+    let mut record = Waiting::new(Batch::verify(record.finish().into()).unwrap(), Duration::ZERO);
+    let (size, usage) = (EpochSizer::new(Tuning::DEFAULT, 1), &mut Usage::default());
+    let taken = Scheduler::default().take(&mut [&mut record], usize::MAX, &size, Duration::ZERO, usage);
+    assert!(!record.is_empty());
+    assert!(taken.parts[0].iter().flat_map(Batch::requests).any(|it| it.ticket == Client(2).ticket(0)));
+}

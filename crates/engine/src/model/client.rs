@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Sixteen bits of the hash of a call's token, or zero if it came without one. It travels in the
+/// The number that gateways give a call's token, or zero if it came without one. It travels in the
 /// call's ticket, and steers only which calls wait or are shed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Client(pub u16);
