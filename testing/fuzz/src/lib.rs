@@ -4,13 +4,18 @@
 //! in this crate's tests. No input may cause a panic or a hang. Targets correct the checksums,
 //! because otherwise no input would get past them.
 //!
-//! The meaning of well-formed records is not fuzzed, nor are the engine's message batches and
-//! plans. Only nodes write those, and nodes are trusted.
+//! The meaning of well-formed records is not fuzzed, nor are plans. An engine does not survive forged
+//! message batches. Only nodes write those, and nodes are trusted.
 
 mod embedded;
+mod engines;
 mod http;
 mod messages;
+mod sale;
 mod snapshot;
+
+pub use engines::sale_with_edited_messages;
+pub use sale::sale;
 
 pub struct Target {
     pub name: &'static str,
@@ -27,5 +32,6 @@ pub const EMBEDDED: Target =
     Target { name: "embedded", run: embedded::run, seeds: embedded::seeds };
 pub const SNAPSHOT: Target =
     Target { name: "snapshot", run: snapshot::run, seeds: snapshot::seeds };
+pub const ROWS: Target = Target { name: "rows", run: engines::rows, seeds: engines::row_seeds };
 
-pub const ALL: [Target; 5] = [HTTP, WIRE, LOG, EMBEDDED, SNAPSHOT];
+pub const ALL: [Target; 6] = [HTTP, WIRE, LOG, EMBEDDED, SNAPSHOT, ROWS];

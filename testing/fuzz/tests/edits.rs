@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::sync::Once;
 
-use epochwright_fuzz::{EMBEDDED, HTTP, LOG, SNAPSHOT, Target, WIRE};
+use bytes::Bytes;
+use epochwright_fuzz::{EMBEDDED, HTTP, LOG, ROWS, SNAPSHOT, Target, WIRE, sale_with_edited_messages};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::{Config, TestRunner};
@@ -71,4 +72,32 @@ fn embedded() {
 #[test]
 fn snapshot() {
     survives(&SNAPSHOT, 20_000);
+}
+
+#[test]
+fn rows() {
+    survives(&ROWS, 2_000);
+}
+
+/// A known issue: see journal/bugs/K26.md.
+#[test]
+#[should_panic = "forged messages crashed"]
+fn forged_messages_between_engines() {
+    let (mut batches, mut crashed, mut changed) = (0, 0, 0);
+    let sound = sale_with_edited_messages(|_| batches += 1);
+    for case in 0..300 {
+        let mut numbers = 0..;
+        let edit = move |batch: &mut Bytes| {
+            if numbers.next() == Some(case % batches) {
+                let mut forged = batch.to_vec();
+                forged[case * 7919 % batch.len()] ^= 1 << (case % 8);
+                *batch = forged.into();
+            }
+        };
+        match std::panic::catch_unwind(|| sale_with_edited_messages(edit)) {
+            Ok(state) => changed += usize::from(state != sound),
+            Err(_) => crashed += 1,
+        }
+    }
+    assert_eq!(crashed, 0, "forged messages crashed an engine, and {changed} changed the state");
 }

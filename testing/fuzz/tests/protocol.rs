@@ -16,11 +16,10 @@ use epochwright_cluster::{
     TimingFrame, WorkerStats,
 };
 use epochwright_engine::{
-    Action, Application, Batch, BatchWriter, Call, Engine, GatewayId, Input, Lockstep, Placement,
-    Reply, Request, Stamp, Unmonitored,
+    Application, Batch, Engine, Input, Lockstep, Placement,
+    Reply, Stamp, Unmonitored,
 };
 use epochwright_link::PROTOCOL;
-use serde_json::{Value, json};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 type Recode = fn(&[u8]) -> Option<Vec<u8>>;
@@ -80,52 +79,13 @@ fn of_decoder(name: &str, recode: Recode, samples: &[Vec<u8>]) -> u64 {
     hash.digest()
 }
 
-/// Each epoch's calls. They include aborts, repairs, hot entities, large values, timers and events.
-fn epochs() -> Vec<Vec<(&'static str, String, &'static str, Value)>> {
-    let each = |entity, prefix: &str, function, arguments: &dyn Fn(u32) -> Value| {
-        Vec::from_iter((0..60).map(|n| (entity, format!("{prefix}{n}"), function, arguments(n))))
-    };
-    let one = |entity, function, arguments: &dyn Fn(u32) -> Value| {
-        Vec::from_iter((0..60).map(|n| (entity, "one".to_owned(), function, arguments(n))))
-    };
-    let seats = Vec::from_iter((0..60).map(|n| format!("s{n}")));
-    let fan = |n: u32| json!({"fan": format!("w{}", n % 23)});
-    let mut epochs = vec![
-        each("wallet", "w", "deposit", &|n| json!({"amount": 1 + 3 * n})),
-        each("wallet", "w", "set_profile", &|n| json!({"profile": "p".repeat(20 * n as usize)})),
-        each("seat", "s", "list", &|_| json!({"price": 5, "promoter": "p"})),
-        one("section", "open", &|_| json!({"seats": seats[20..]})),
-        one("floor", "open", &|_| json!({"capacity": 50, "price": 1, "promoter": "p"})),
-        each(
-            "hold",
-            "h",
-            "place",
-            &|n| json!({"fan": format!("w{n}"), "seat": seats[n as usize % 20], "seconds": 1 + n % 9}),
-        ),
-        one("section", "best_available", &fan),
-        one("floor", "purchase", &fan),
-        each("hold", "h", "confirm", &|_| json!({})),
-        each("wallet", "w", "transfer", &|n| json!({"to": format!("w{}", n % 7), "amount": 40})),
-        each("seat", "s", "purchase", &fan),
-    ];
-    epochs.push(epochs.concat());
-    epochs
-}
-
 /// The fingerprints of the input, of the engines' messages, and of what they redo, plan and answer.
 fn of_engines() -> [(&'static str, u64); 3] {
     let application: Arc<dyn Application> = Arc::new(larkspur::application());
     let mut cluster =
         Lockstep::new(&application, &Placement::even(12, 3), || Box::new(Unmonitored));
     let [mut records, mut messages, mut outcomes] = [(); 3].map(|()| Xxh3::new());
-    for (epoch, calls) in (1..).zip(epochs()) {
-        let mut writer = BatchWriter::new(GatewayId(1));
-        for (ticket, (entity, key, function, arguments)) in (0..).zip(&calls) {
-            let (id, arguments) = (&format!("{epoch}-{}", ticket % 500), arguments.to_string());
-            let call = Call { entity, key, function, arguments: arguments.as_bytes() };
-            writer.push(&Request { ticket, id, action: Action::Run(call) });
-        }
-        let record = writer.finish();
+    for (epoch, record) in (1..).zip(epochwright_fuzz::sale()) {
         records.update(&ReadBatch::encode(1, record.clone()));
         let shards = vec![vec![Batch::verify(record.into()).unwrap()]];
         let stamp = Stamp { time: epoch * 1_000_000, seed: epoch };

@@ -1,10 +1,15 @@
 //! One link to a peer: messages in, and messages out, over its connection or its shared memory.
+//!
+//! Each message ends with a checksum, since an engine trusts what another has sent. A damaged one closes
+//! the link, and the peer sends its frames again on the next.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use crc_fast::CrcAlgorithm::Crc32Iscsi;
+use crc_fast::{Digest, crc32_iscsi};
 use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
 use epochwright_engine::Malformed;
 use epochwright_link::SharedLink;
@@ -14,6 +19,7 @@ use crate::tuning::TUNING;
 
 /// A hub's frame holds the message batches of many workers, so its length may not fit in 32 bits.
 const LENGTH_BYTES: usize = size_of::<u64>();
+const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// The byte after the length gives the kind of message.
 const FRAME: u8 = 0;
 const NOTE: u8 = 1;
@@ -115,22 +121,26 @@ impl Outbound {
         let message_batches =
             || frame.message_batches.iter().map(|message_batch| &message_batch.bytes);
         let length = self.head.len() + message_batches().map(Bytes::len).sum::<usize>();
-        self.tail.extend_from_slice(&(length as u64).to_be_bytes());
+        self.tail.extend_from_slice(&((length + CHECKSUM_BYTES) as u64).to_be_bytes());
+        let mut checksum = Digest::new(Crc32Iscsi);
+        checksum.update(&self.head);
         self.tail.extend_from_slice(&self.head);
         for message_batch in message_batches() {
+            checksum.update(message_batch);
             if self.tail.len() + message_batch.len() <= TUNING.network.buffer_bytes {
                 self.tail.extend_from_slice(message_batch);
             } else {
                 self.pieces.extend([self.tail.split().freeze(), message_batch.clone()]);
             }
         }
+        self.tail.extend_from_slice(&(checksum.finalize() as u32).to_be_bytes());
         self.pieces.push_back(self.tail.split().freeze());
     }
 
     fn push_note(&mut self, note: &PeerMessage) {
-        let body = note.encode();
-        let length = (1 + body.len() as u64).to_be_bytes();
-        self.pieces.push_back([&length[..], &[NOTE], &body].concat().into());
+        let body = [&[NOTE], &note.encode()[..]].concat();
+        let length = ((body.len() + CHECKSUM_BYTES) as u64).to_be_bytes();
+        self.pieces.push_back([&length[..], &body, &crc32_iscsi(&body).to_be_bytes()].concat().into());
     }
 
     fn write_to(&mut self, socket: &mut impl Write) -> io::Result<()> {
@@ -145,6 +155,13 @@ impl Outbound {
 }
 
 fn decode(message: &Bytes) -> Result<Event, Malformed> {
+    let message = match message.split_last_chunk() {
+        Some((body, checksum)) if crc32_iscsi(body).to_be_bytes() == *checksum => message.slice_ref(body),
+        _ => {
+            tracing::warn!("a message from another worker was damaged on its way");
+            return Err(Malformed("checksum from a peer"));
+        }
+    };
     match message.first() {
         Some(&FRAME) => PeerFrame::decode(&message.slice(1..)).map(Event::Frame),
         Some(&NOTE) => PeerMessage::decode(&message[1..]).map(Event::PeerMessage),
@@ -222,7 +239,31 @@ mod tests {
         let (mut outbound, mut wire) = (Outbound::default(), Vec::new());
         outbound.push(&frame);
         outbound.write_to(&mut wire).unwrap();
-        assert!(PeerFrame::decode(&Bytes::from(wire).slice(LENGTH_BYTES + 1..)) == Ok(frame));
+        assert!(matches!(&received(&wire)[..], [Event::Frame(it)] if *it == frame));
+    }
+
+    fn received(mut wire: &[u8]) -> Vec<Event> {
+        let mut events = Vec::new();
+        let end = Inbound::default().receive(&mut wire, &mut [0; 999], true, |it| events.push(it));
+        assert!(end.is_err());
+        events
+    }
+
+    #[test]
+    fn no_message_with_a_damaged_byte_is_delivered() {
+        let note = PeerMessage::decode(&[0; 5]).unwrap();
+        let [mut with_frame, mut with_note] = [(); 2].map(|()| Outbound::default());
+        with_frame.push(&frame_of([Bytes::from_static(b"a wallet has 100")]));
+        with_note.push_note(&note);
+        for mut outbound in [with_frame, with_note] {
+            let mut wire = Vec::new();
+            outbound.write_to(&mut wire).unwrap();
+            for (at, flipped) in (0..wire.len()).flat_map(|at| (0..=255).map(move |it| (at, it))) {
+                wire[at] ^= flipped;
+                assert_eq!(received(&wire).len(), usize::from(flipped == 0), "byte {at}");
+                wire[at] ^= flipped;
+            }
+        }
     }
 
     #[test]
