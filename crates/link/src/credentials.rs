@@ -8,9 +8,11 @@ use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore};
+
+use crate::Reloaded;
 
 /// The name in the node certificate. Nodes check it instead of a host name, so they can run
 /// anywhere.
@@ -23,6 +25,8 @@ pub struct Credentials(PathBuf);
 
 /// A certificate chain, and the private key of its first certificate.
 pub(crate) type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+pub(crate) type PublicKey = SubjectPublicKeyInfoDer<'static>;
 
 impl Credentials {
     pub fn in_folder(folder: impl Into<PathBuf>) -> Self {
@@ -40,6 +44,16 @@ impl Credentials {
 
     pub(crate) fn identity_files(&self, of: &str) -> Vec<PathBuf> {
         ["pem", "key"].map(|kind| self.file(&format!("{of}.{kind}"))).into()
+    }
+
+    /// The public keys of the certificates in `revoked.pem`. A renewal keeps a certificate's key.
+    pub(crate) fn revoked_keys(&self) -> anyhow::Result<Reloaded<Vec<PublicKey>>> {
+        let file = self.file("revoked.pem");
+        Reloaded::watch(vec![file.clone()], move || {
+            let revoked = if file.try_exists()? { certificates(&file)? } else { Vec::new() };
+            let key = |it| Ok(ParsedCertificate::try_from(it)?.subject_public_key_info());
+            revoked.iter().map(key).collect()
+        })
     }
 
     pub(crate) fn identity(&self, of: &str) -> anyhow::Result<Identity> {

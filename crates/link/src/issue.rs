@@ -23,6 +23,8 @@ const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 const MIN_AUTHORITY_DAYS: u32 = 20 * 365;
 /// In a subfolder, which `kubectl create secret --from-file` and `cp DIR/*` leave behind.
 const AUTHORITY_FILE: &str = "private/authority.json";
+/// Each folder in this one is for a node with a key of its own.
+const NODES_FOLDER: &str = "private/nodes";
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
@@ -89,10 +91,9 @@ impl IssueArgs {
         let hosts =
             LOOPBACK.map(str::to_owned).into_iter().chain(authority.hosts.clone()).collect();
         let mut issued = Vec::new();
-        for (holder, names, purposes) in [
-            ("node", vec![NODE_NAME.to_owned()], vec![ServerAuth, ClientAuth]),
-            ("gateway", hosts, vec![ServerAuth]),
-        ] {
+        let node = |holder| (holder, vec![NODE_NAME.to_owned()], vec![ServerAuth, ClientAuth]);
+        let shared = [node("node".to_owned()), ("gateway".into(), hosts, vec![ServerAuth])];
+        for (holder, names, purposes) in shared.into_iter().chain(own_nodes(&folder)?.into_iter().map(node)) {
             let mut certificate = certificate(&format!("Epochwright {holder}"), names, self.days)?;
             certificate.extended_key_usages = purposes;
             certificate.use_authority_key_identifier_extension = true;
@@ -144,6 +145,22 @@ impl IssueArgs {
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         Ok(authority)
     }
+}
+
+/// The nodes that have keys of their own, as paths without an extension. A new one gets its key.
+fn own_nodes(folder: &Credentials) -> anyhow::Result<Vec<String>> {
+    let (nodes, mut holders) = (folder.file(NODES_FOLDER), Vec::new());
+    for entry in nodes.try_exists()?.then(|| fs::read_dir(&nodes)).transpose()?.into_iter().flatten() {
+        let entry = entry?;
+        if entry.path().is_dir() {
+            let key = entry.path().join("node.key");
+            if !key.try_exists()? {
+                write_secret(&key, &new_key()?.serialize_pem())?;
+            }
+            holders.push(format!("{NODES_FOLDER}/{}/node", entry.file_name().display()));
+        }
+    }
+    Ok(holders)
 }
 
 fn certificate(subject: &str, names: Vec<String>, days: u32) -> anyhow::Result<CertificateParams> {

@@ -11,12 +11,12 @@ use rustls::client::{Resumption, verify_server_name};
 use rustls::pki_types::ServerName;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ServerConfig};
+use rustls::{CertificateError, ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::credentials::{Identity, NODE_NAME, provider, roots};
+use crate::credentials::{Identity, NODE_NAME, PublicKey, provider, roots};
 use crate::handshakes::Handshakes;
 use crate::tuning::TUNING;
 use crate::{Credentials, Link, Reloaded, greeting, retransmission};
@@ -31,6 +31,7 @@ pub struct Links {
 struct MutualTls {
     connector: Reloaded<TlsConnector>,
     acceptor: Acceptor,
+    revoked: Reloaded<Vec<PublicKey>>,
 }
 
 /// The server side of TLS, or by default of plain TCP.
@@ -44,7 +45,8 @@ impl Links {
         let connector = Reloaded::watch(files.clone(), move || Ok(dialling()?.0))?;
         let acceptor = Reloaded::watch(files, move || Ok(accepting()?.1))?
             .warning_of_expiry(vec![credentials.file("node.pem"), credentials.authority()])?;
-        let tls = MutualTls { connector, acceptor: Acceptor(Some(acceptor)) };
+        let revoked = credentials.revoked_keys()?;
+        let tls = MutualTls { connector, acceptor: Acceptor(Some(acceptor)), revoked };
         Ok(Self { tls: Some(Arc::new(tls)), ..Self::default() })
     }
 
@@ -56,7 +58,7 @@ impl Links {
         let link = async {
             let Some(mutual) = &self.tls else { return greet(Link::plain(socket)).await };
             let stream = Box::pin(mutual.connector.get().connect(node_name(), socket)).await?;
-            greet(Link::tls(stream.into())).await
+            greet(mutual.require_node(Link::tls(stream.into()))?).await
         };
         link.await.inspect_err(|error| warn_of_refusal(address, error))
     }
@@ -66,7 +68,7 @@ impl Links {
         retransmission::hasten(&socket);
         let link = async {
             let link = match &self.tls {
-                Some(mutual) => require_node(mutual.acceptor.accept(socket).await?)?,
+                Some(mutual) => mutual.require_node(mutual.acceptor.accept(socket).await?)?,
                 None => Acceptor::default().accept(socket).await?,
             };
             greet(link).await
@@ -119,14 +121,21 @@ async fn greet(link: Link) -> io::Result<Link> {
     timeout(TUNING.handshake_timeout, greeting::exchange(link)).await?
 }
 
-/// Checks the name in the peer's certificate. An operator's own authority may also sign
-/// certificates for other services.
-fn require_node(link: Link) -> io::Result<Link> {
-    let certificate = link.peer_certificate().ok_or(ErrorKind::PermissionDenied)?;
-    ParsedCertificate::try_from(certificate)
-        .and_then(|certificate| verify_server_name(&certificate, &node_name()))
-        .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
-    Ok(link)
+impl MutualTls {
+    /// Checks the name and the key in the peer's certificate. An operator's own authority may also sign
+    /// certificates for other services.
+    fn require_node(&self, link: Link) -> io::Result<Link> {
+        let check = |certificate: ParsedCertificate| {
+            if self.revoked.get().contains(&certificate.subject_public_key_info()) {
+                return Err(CertificateError::Revoked.into());
+            }
+            verify_server_name(&certificate, &node_name())
+        };
+        ParsedCertificate::try_from(link.peer_certificate().ok_or(ErrorKind::PermissionDenied)?)
+            .and_then(check)
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+        Ok(link)
+    }
 }
 
 fn node_name() -> ServerName<'static> {

@@ -265,3 +265,29 @@ async fn silent_strangers_hold_a_bounded_number_of_files_and_keep_no_node_out() 
     assert!(matches!(meet(&node, &node).await, (Ok(_), Ok(_))));
     assert!(accepting.iter().filter(|task| !task.is_finished()).count() <= 512);
 }
+
+#[tokio::test]
+async fn one_node_is_revoked_at_both_ends_even_after_a_renewal() {
+    let (dir, shared) = issue();
+    let folders = ["kept", "leaked"].map(|name| dir.path().join("private/nodes").join(name));
+    for folder in &folders {
+        fs::create_dir_all(folder).unwrap();
+        fs::copy(shared.authority(), folder.join("ca.pem")).unwrap();
+    }
+    let renewal = IssueArgs { dir: dir.path().into(), hosts: vec![], days: 9, renew: true };
+    renewal.issue().unwrap();
+    let (node, [kept, leaked]) =
+        (mutual(&shared), folders.each_ref().map(|it| mutual(&Credentials::in_folder(it))));
+    assert!(matches!(meet(&leaked, &node).await, (Ok(_), Ok(_))));
+
+    renewal.issue().unwrap();
+    fs::copy(folders[1].join("node.pem"), dir.path().join("revoked.pem")).unwrap();
+    let began = std::time::Instant::now();
+    while meet(&leaked, &node).await.1.is_ok() {
+        assert!(began.elapsed().as_secs() < 60, "it is still accepted");
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    assert!(meet(&node, &leaked).await.0.is_err());
+    assert!(matches!(meet(&kept, &node).await, (Ok(_), Ok(_))));
+    assert!(matches!(meet(&node, &kept).await, (Ok(_), Ok(_))));
+}
