@@ -18,8 +18,11 @@ Readers also share their questions. Each takes only the answer to one that began
 The load average was about 300 in the first two runs, and about 120 in the last.
 Smaller batches from the publisher were not tried, since it has one request in flight, and they would limit its rate.
 
-**Test.** Those in `crates/log/src/kafka/events/tails.rs` and `crates/gateway/src/events/checks.rs`.
+That left about 1 MiB of lines for each reader, and 16 MiB for a paused reader of each topic. A reader now holds two parts of 32 KiB for its client, and writes more only once one has left.
+The shared consumers of all topics together keep 64 MiB. A reader whose next batch has had to go takes its turn with those that are behind.
 
-**Cost.** A reader's check may wait for the question before its own. A topic's shared consumer keeps up to about 16 MiB for a reader that has paused.
+**Test.** `few_lines_are_written_for_a_client_that_takes_none`, and those in `crates/log/src/kafka/events/tails.rs` and `crates/gateway/src/events/checks.rs`.
 
-**Still open.** The burst still takes about 1 MiB for each reader, since each writes its own lines. Readers of different topics share nothing.
+**Cost.** A reader's check may wait for the question before its own.
+
+**Limits.** Each topic that is read has a consumer, which holds the batch that Kafka has just delivered. A gateway takes at most 640 readers.

@@ -240,6 +240,8 @@ pub(crate) struct LinksTuning {
 pub(crate) struct EventsTuning {
     /// For one token. On Kafka each reader has a consumer, with its own threads and connections.
     pub(crate) max_readers: usize,
+    /// A reader writes about this many bytes of lines at once, and holds two such parts for its client.
+    pub(crate) part_bytes: usize,
     /// Reading a cursor's marks takes one too, for a moment. Further requests wait their turn.
     pub(crate) max_mark_readers: usize,
     /// A count of a topic's events reads this much, and takes each later record for an event.
@@ -272,6 +274,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     traces: TracesTuning { per_second: 200, queued_spans: 8192 },
     events: EventsTuning {
         max_readers: 512,
+        part_bytes: 32 << 10,
         max_mark_readers: 32,
         counted_bytes: 4 << 20,
         slow_heartbeat: Duration::from_secs(20),

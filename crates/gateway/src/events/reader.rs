@@ -4,6 +4,7 @@
 //! buffers. A log reader that fails or falls silent is replaced. If the log stays out of reach, or has
 //! dropped the next event, the response breaks off, and the client learns why when it asks again.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use epochwright_log::{LogError, Offset, Record, TopicRecords, Topics};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::checks::Checks;
@@ -44,6 +45,8 @@ pub(super) struct Reader {
 struct Source {
     /// `None` while the topic does not exist.
     records: Option<BoxStream<'static, Result<TopicRecords, LogError>>>,
+    /// What it has given, and is not yet written as lines. Other readers may share their bytes.
+    unwritten: VecDeque<(usize, Record)>,
     /// When to check on it next, and where the cursor was at the last check.
     check_at: Instant,
     checked: Vec<Offset>,
@@ -51,6 +54,18 @@ struct Source {
     was_behind: Vec<bool>,
     /// How many sources in a row have failed before this one.
     failures: u32,
+}
+
+/// Lines that the client has not taken. hyper alone would ask for half a megabyte of them.
+struct Unsent {
+    lines: Bytes,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.lines
+    }
 }
 
 impl Reader {
@@ -66,11 +81,13 @@ impl Reader {
         let places = self.place.budget().clone();
         let (source, follows) = (self.open(&bounds, &[], 0), self.until.is_none());
         let end = wants_end.then_some(Bytes::from_static(b"null\n"));
-        let lines =
-            stream::try_unfold((self, source, end), async |(mut reader, mut source, mut end)| {
-                let lines = reader.next(&mut source).await?.or_else(|| end.take());
-                Ok(lines.map(|lines| (lines, (reader, source, end))))
-            });
+        let state = (self, source, end, Arc::new(Semaphore::new(2)));
+        let lines = stream::try_unfold(state, async |(mut reader, mut source, mut end, parts)| {
+            let _room = parts.clone().acquire_owned().await.map_err(io::Error::other)?;
+            let lines = reader.next(&mut source).await?.or_else(|| end.take());
+            let lines = lines.map(|lines| Bytes::from_owner(Unsent { lines, _room }));
+            Ok(lines.map(|lines| (lines, (reader, source, end, parts))))
+        });
         if !follows {
             return lines.boxed();
         }
@@ -98,8 +115,8 @@ impl Reader {
                 *source = self.reopen(0).await?;
                 continue;
             };
-            let records = match records.next().await {
-                Some(Ok(records)) => records,
+            if source.unwritten.is_empty() { source.unwritten = match records.next().await {
+                Some(Ok(records)) => records.into(),
                 failure => {
                     let error = failure.and_then(Result::err);
                     let cause = error.map_or("its reader ended".into(), |it| it.to_string());
@@ -107,15 +124,17 @@ impl Reader {
                     *source = self.replace(source.failures, &cause).await?;
                     continue;
                 }
-            };
+            }; }
             self.check_record()?;
+            let records = &mut source.unwritten;
             let is_marked = |(at, record): &(usize, Record)| record.offset < self.cursor.next[*at];
             let only_repeats = !records.is_empty() && records.iter().all(is_marked);
             let lines = self.write(records)?;
             if !lines.is_empty() || (self.until.is_none() && !only_repeats) {
                 source.failures = 0;
             }
-            if Instant::now() >= source.check_at && self.is_stuck(source).await? {
+            let is_due = source.unwritten.is_empty() && Instant::now() >= source.check_at;
+            if is_due && self.is_stuck(source).await? {
                 *source = self.replace(source.failures, "its reader is stuck").await?;
             }
             if !lines.is_empty() {
@@ -137,12 +156,16 @@ impl Reader {
         Ok(())
     }
 
-    fn write(&mut self, records: TopicRecords) -> io::Result<Bytes> {
-        let bytes: usize = records.iter().map(|(_, record)| record.bytes.len() + 64).sum();
+    /// Takes the first records, and returns their lines.
+    fn write(&mut self, records: &mut VecDeque<(usize, Record)>) -> io::Result<Bytes> {
+        let (mut count, mut bytes, cursor_bytes) = (0, 0, self.cursor.text().len() + 32);
+        while let Some((_, record)) = records.get(count).filter(|_| bytes < TUNING.events.part_bytes) {
+            (count, bytes) = (count + 1, bytes + cursor_bytes + record.bytes.len());
+        }
         let (mut lines, mut events) = (Vec::with_capacity(bytes), 0);
         let ledger = self.control.borrow().topics().clone();
         let record = ledger.get(&self.topic);
-        for (partition, Record { offset, bytes }) in records {
+        for (partition, Record { offset, bytes }) in records.drain(..count) {
             let mark = Some(Mark::of(&bytes));
             if offset < self.cursor.next[partition] {
                 let checked = self.cursor.check_mark(partition, mark);
@@ -275,6 +298,7 @@ impl Reader {
         let read = || self.topics.read(&self.topic, &from);
         Source {
             records: (!bounds.is_empty() && !is_done).then(read),
+            unwritten: VecDeque::new(),
             check_at: Instant::now() + TUNING.events.check_interval,
             checked: self.cursor.next.clone(),
             was_behind: Vec::new(),

@@ -5,7 +5,7 @@
 //! consumer, and follows the topic's *tail* from exactly where it is. If it falls behind the tail, or
 //! the tail fails, it goes on with a consumer of its own, which takes `turns` and reports any error.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
@@ -21,18 +21,49 @@ use crate::{LogError, Offset, TopicRecords};
 /// A tail keeps this many batches for its slowest reader, which is about what one consumer holds.
 const KEPT_BATCHES: usize = 64;
 
+/// The tails of all topics together keep at most this much.
+const KEPT_BYTES: usize = 64 << 20;
+
+/// A batch that some reader of a tail has yet to take. It is `None` once its memory was needed.
+type Kept = Mutex<Option<TopicRecords>>;
+
+/// The newest batches of all tails, oldest first, with their sizes.
+#[derive(Default)]
+struct Recent {
+    batches: VecDeque<(Weak<Kept>, usize)>,
+    bytes: usize,
+}
+
+impl Recent {
+    fn keep(&mut self, records: TopicRecords) -> Arc<Kept> {
+        let bytes: usize = records.iter().map(|it| size_of_val(it) + it.1.bytes.len()).sum();
+        let kept = Arc::new(Mutex::new(Some(records)));
+        if bytes > 0 {
+            self.batches.push_back((Arc::downgrade(&kept), bytes));
+            self.bytes += bytes;
+        }
+        while let Some((oldest, bytes)) =
+            self.batches.pop_front_if(|it| self.bytes > KEPT_BYTES || it.0.strong_count() == 0)
+        {
+            oldest.upgrade().inspect(|oldest| *oldest.lock() = None);
+            self.bytes -= bytes;
+        }
+        kept
+    }
+}
+
 /// The tails by topic. Each lasts as long as its task.
 #[derive(Clone, Default)]
-pub(super) struct Tails(Arc<Mutex<BTreeMap<String, Weak<Mutex<Tail>>>>>);
+pub(super) struct Tails { by_topic: Arc<Mutex<BTreeMap<String, Weak<Mutex<Tail>>>>>, recent: Arc<Mutex<Recent>> }
 
 struct Tail {
     next: Vec<Offset>,
-    readers: Sender<TopicRecords>,
+    readers: Sender<Arc<Kept>>,
 }
 
 enum Source {
     Own(Fetched),
-    Tail(Receiver<TopicRecords>),
+    Tail(Receiver<Arc<Kept>>),
 }
 
 struct Follower {
@@ -68,9 +99,9 @@ impl Follower {
         let batch = loop {
             match &mut self.source {
                 Source::Own(own) => break own.batches.next().await?,
-                Source::Tail(tail) => match tail.recv().await {
-                    Ok(records) => break Ok(records),
-                    Err(_) => self.source = Source::own(&self.brokers, &self.topic, &self.next),
+                Source::Tail(tail) => match tail.recv().await.ok().and_then(|it| it.lock().clone()) {
+                    Some(records) => break Ok(records),
+                    None => self.source = Source::own(&self.brokers, &self.topic, &self.next),
                 },
             }
         };
@@ -85,7 +116,7 @@ impl Follower {
 
     /// If the topic has no tail, this reader's consumer becomes that.
     fn join_tail(&mut self) {
-        let mut tails = self.tails.0.lock();
+        let mut tails = self.tails.by_topic.lock();
         if let Some(tail) = tails.get(&self.topic).and_then(Weak::upgrade) {
             let Tail { next, readers } = &*tail.lock();
             if *next == self.next {
@@ -98,17 +129,17 @@ impl Follower {
         tails.retain(|_, tail| tail.strong_count() > 0);
         tails.insert(self.topic.clone(), Arc::downgrade(&tail));
         if let Source::Own(own) = std::mem::replace(&mut self.source, Source::Tail(receiver)) {
-            tokio::spawn(pass_on(own, tail));
+            tokio::spawn(pass_on(own, tail, self.tails.recent.clone()));
         }
     }
 }
 
 /// Ends when the consumer fails or no reader is left.
-async fn pass_on(mut fetched: Fetched, tail: Arc<Mutex<Tail>>) {
+async fn pass_on(mut fetched: Fetched, tail: Arc<Mutex<Tail>>, recent: Arc<Mutex<Recent>>) {
     while let Some(Ok(records)) = fetched.batches.next().await {
         let Tail { next, readers } = &mut *tail.lock();
         advance(next, &records);
-        if readers.send(records).is_err() {
+        if readers.send(recent.lock().keep(records)).is_err() {
             return;
         }
     }
@@ -167,10 +198,17 @@ mod tests {
         let (first, second) = (read(&mut quick, 1..4).await, read(&mut slow, 1..4).await);
         assert_eq!(first.bytes.as_ptr(), second.bytes.as_ptr(), "each has a copy");
 
+        publish(1).await;
+        let first = read(&mut quick, 4..5).await;
+        let of_another_topic = Record { offset: 0, bytes: vec![0; KEPT_BYTES].into() };
+        tails.recent.lock().keep(vec![(0, of_another_topic)]);
+        let second = read(&mut slow, 4..5).await;
+        assert_ne!(first.bytes.as_ptr(), second.bytes.as_ptr(), "the tails keep too much");
+
         let burst = (KEPT_BATCHES + 2) * crate::tuning::TUNING.kafka.max_batch_records;
-        let end = 4 + burst as Offset;
+        let end = 5 + burst as Offset;
         publish(burst).await;
-        read(&mut quick, 4..end).await;
-        read(&mut slow, 4..end).await;
+        read(&mut quick, 5..end).await;
+        read(&mut slow, 5..end).await;
     }
 }
