@@ -39,7 +39,12 @@ impl Application for Slow {
 
     fn invoke(&self, call: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         if call.function == FunctionId(1) {
-            scope.call(Invocation { function: FunctionId(0), key: "hot", result_used: false, ..call })?;
+            scope.call(Invocation {
+                function: FunctionId(0),
+                key: "hot",
+                result_used: false,
+                ..call
+            })?;
         } else {
             scope.read(FieldId::named("last"))?;
             CLOCK.set(CLOCK.get() + Duration::from_millis(2));
@@ -68,7 +73,10 @@ fn epochs_beside_a_flood(function: &str, keys: u64) -> u64 {
         let frames = reports.iter().flat_map(|report| &report.replies);
         let mut replies = frames.flat_map(|(_, frame)| Reply::read_all(frame)).map(Result::unwrap);
         if let Some(reply) = replies.find(|it| Client::of_ticket(it.ticket) == Client(2)) {
-            assert!(matches!(reply.answer, Answer::Committed { .. }), "{function} on {keys}: {reply:?}");
+            assert!(
+                matches!(reply.answer, Answer::Committed { .. }),
+                "{function} on {keys}: {reply:?}"
+            );
             return epoch - 7;
         }
     }

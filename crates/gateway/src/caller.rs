@@ -29,7 +29,9 @@ impl Caller {
         Client(match (&self.grant, self.token) {
             (Some(grant), _) => grant.number,
             (None, Some([low, high, ..])) => {
-                (Grant::MAX_NUMBER + 1) | u16::from_le_bytes([low, high]) << 1 | u16::from(self.only_calls)
+                (Grant::MAX_NUMBER + 1)
+                    | u16::from_le_bytes([low, high]) << 1
+                    | u16::from(self.only_calls)
             }
             (None, None) => 0,
         })

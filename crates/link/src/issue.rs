@@ -93,7 +93,9 @@ impl IssueArgs {
         let mut issued = Vec::new();
         let node = |holder| (holder, vec![NODE_NAME.to_owned()], vec![ServerAuth, ClientAuth]);
         let shared = [node("node".to_owned()), ("gateway".into(), hosts, vec![ServerAuth])];
-        for (holder, names, purposes) in shared.into_iter().chain(own_nodes(&folder)?.into_iter().map(node)) {
+        for (holder, names, purposes) in
+            shared.into_iter().chain(own_nodes(&folder)?.into_iter().map(node))
+        {
             let mut certificate = certificate(&format!("Epochwright {holder}"), names, self.days)?;
             certificate.extended_key_usages = purposes;
             certificate.use_authority_key_identifier_extension = true;
@@ -150,7 +152,9 @@ impl IssueArgs {
 /// The nodes that have keys of their own, as paths without an extension. A new one gets its key.
 fn own_nodes(folder: &Credentials) -> anyhow::Result<Vec<String>> {
     let (nodes, mut holders) = (folder.file(NODES_FOLDER), Vec::new());
-    for entry in nodes.try_exists()?.then(|| fs::read_dir(&nodes)).transpose()?.into_iter().flatten() {
+    for entry in
+        nodes.try_exists()?.then(|| fs::read_dir(&nodes)).transpose()?.into_iter().flatten()
+    {
         let entry = entry?;
         if entry.path().is_dir() {
             let key = entry.path().join("node.key");

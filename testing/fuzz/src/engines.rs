@@ -40,7 +40,8 @@ pub(crate) fn rows(mut input: &[u8]) -> bool {
     let mut cluster = Lockstep { epoch: SAVED_EPOCHS as u64, ..engines(1) };
     cluster.engines[0].install(partition);
     for input in EPOCHS.iter() {
-        let stamp = Stamp { time: input.stamp.time + EPOCHS[SAVED_EPOCHS].stamp.time, ..input.stamp };
+        let stamp =
+            Stamp { time: input.stamp.time + EPOCHS[SAVED_EPOCHS].stamp.time, ..input.stamp };
         for (_, replies) in &cluster.run(&Input { stamp, ..input.clone() })[0].replies {
             assert!(Reply::read_all(replies).all(|reply| reply.is_ok()));
         }
@@ -65,7 +66,15 @@ static SOUND: LazyLock<Vec<(Vec<u8>, Vec<u8>)>> = LazyLock::new(|| {
 
 /// Some entries of each kind.
 pub(crate) fn row_seeds() -> Vec<Vec<u8>> {
-    let kinds = [kind::ENTITY, kind::FIELD, kind::VALUE_ID, kind::ENTRY, kind::OUTBOX, kind::DEFERRED, kind::REPLY];
+    let kinds = [
+        kind::ENTITY,
+        kind::FIELD,
+        kind::VALUE_ID,
+        kind::ENTRY,
+        kind::OUTBOX,
+        kind::DEFERRED,
+        kind::REPLY,
+    ];
     Vec::from_iter(kinds.into_iter().flat_map(|kind| {
         let entries = Vec::from_iter(SOUND.iter().filter(|(key, _)| key[0] == kind));
         assert!(!entries.is_empty(), "the sale has stored no `{}`", kind as char);
@@ -82,11 +91,12 @@ pub(crate) fn row_seeds() -> Vec<Vec<u8>> {
 pub fn sale_with_edited_messages(mut edit: impl FnMut(&mut Bytes)) -> u64 {
     let mut cluster = engines(3);
     for (epoch, Input { stamp, shards, .. }) in (1..).zip(EPOCHS.iter()) {
-        let mut sent = Vec::from_iter(cluster.engines.iter_mut().enumerate().map(|(me, engine)| {
-            let shards = (0..).zip(shards.clone()).filter(|_| me == 0).collect();
-            let stamp = (me == 0).then_some(*stamp);
-            engine.begin(EpochInput { epoch, stamp, shards, ..EpochInput::default() })
-        }));
+        let mut sent =
+            Vec::from_iter(cluster.engines.iter_mut().enumerate().map(|(me, engine)| {
+                let shards = (0..).zip(shards.clone()).filter(|_| me == 0).collect();
+                let stamp = (me == 0).then_some(*stamp);
+                engine.begin(EpochInput { epoch, stamp, shards, ..EpochInput::default() })
+            }));
         while !sent.is_empty() {
             sent.iter_mut().flat_map(|it| &mut it.message_batches).for_each(|it| edit(&mut it.1));
             let inboxes = Inbox::of_each(std::mem::take(&mut sent));

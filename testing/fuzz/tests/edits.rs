@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::sync::Once;
 
 use bytes::Bytes;
-use epochwright_fuzz::{EMBEDDED, HTTP, LOG, ROWS, SNAPSHOT, Target, WIRE, sale_with_edited_messages};
+use epochwright_fuzz::{
+    EMBEDDED, HTTP, LOG, ROWS, SNAPSHOT, Target, WIRE, sale_with_edited_messages,
+};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::{Config, TestRunner};

@@ -16,8 +16,7 @@ use epochwright_cluster::{
     TimingFrame, WorkerStats,
 };
 use epochwright_engine::{
-    Application, Batch, Engine, Input, Lockstep, Placement,
-    Reply, Stamp, Unmonitored,
+    Application, Batch, Engine, Input, Lockstep, Placement, Reply, Stamp, Unmonitored,
 };
 use epochwright_link::PROTOCOL;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};

@@ -210,9 +210,7 @@ impl Attempt {
             true => Status::Ready,
             false if self.transaction.is_out_of_time() => Status::SetAside,
             false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
-                Status::Deferred(_)
-                    if cx.policy.slow_flows.contains(&self.transaction.flow()) =>
-                {
+                Status::Deferred(_) if cx.policy.slow_flows.contains(&self.transaction.flow()) => {
                     Status::Deferred(Lane::Serial)
                 }
                 status => status,

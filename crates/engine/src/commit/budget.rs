@@ -223,7 +223,11 @@ impl Account {
     fn is_spent(&self, budget: Duration) -> bool {
         let parts = self.rank + 1;
         self.spent
-            > if self.is_expensive() { budget / parts } else { budget.max(TUNING.budget.max_backlog) }
+            > if self.is_expensive() {
+                budget / parts
+            } else {
+                budget.max(TUNING.budget.max_backlog)
+            }
             || self.bytes > TUNING.budget.max_bytes
     }
 }
@@ -387,8 +391,11 @@ mod tests {
     /// How many of sixty calls are shed, if the first three take so many milliseconds.
     fn shed_after(millis: [u64; 3]) -> usize {
         let mut budget = Budget::new(Duration::ZERO, true, Duration::ZERO);
-        let key =
-            |n: u8| BudgetKey { entity: n.into(), flow: (FunctionId(0), Client(0)), order: Order(n.into()) };
+        let key = |n: u8| BudgetKey {
+            entity: n.into(),
+            flow: (FunctionId(0), Client(0)),
+            order: Order(n.into()),
+        };
         for (n, millis) in (0..).zip(millis) {
             budget.charge(key(n), budget.since + Duration::from_millis(millis), 0);
         }

@@ -70,8 +70,15 @@ impl Optimistic {
                 ..
             } = *packed;
             let chain = (request.short() as u32).to_le_bytes();
-            let header =
-                VisitHeader { order, request, chain, aborted: false, allowance: 0, is_traced, client };
+            let header = VisitHeader {
+                order,
+                request,
+                chain,
+                aborted: false,
+                allowance: 0,
+                is_traced,
+                client,
+            };
             let local = all.push_mut(LocalTransaction {
                 attempt: Attempt::new(packed, cx),
                 header,

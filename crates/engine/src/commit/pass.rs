@@ -258,8 +258,11 @@ impl<'a, 'b> Pass<'a, 'b> {
             self.cx.state.charge(key.hash(), Work::Check);
             return self.mark_valid(visit, after);
         }
-        let budget_key =
-            BudgetKey { entity: key.hash(), flow: (visit.function, header.client), order: header.order };
+        let budget_key = BudgetKey {
+            entity: key.hash(),
+            flow: (visit.function, header.client),
+            order: header.order,
+        };
         if self.cx.directives.sheds_visit(header.request, visit.function) {
             return VisitResult::Fails(Cause::Overloaded);
         }

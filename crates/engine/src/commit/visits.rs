@@ -40,7 +40,13 @@ impl From<VisitHeader> for ByteArray<33> {
         VisitHeader { order, request, chain, aborted, allowance, is_traced, client }: VisitHeader,
     ) -> Self {
         let rest = [aborted.into(), allowance, is_traced.into()];
-        join([&order.0.to_le_bytes(), &request.0.to_le_bytes(), &chain, &rest, &client.0.to_le_bytes()])
+        join([
+            &order.0.to_le_bytes(),
+            &request.0.to_le_bytes(),
+            &chain,
+            &rest,
+            &client.0.to_le_bytes(),
+        ])
     }
 }
 

@@ -63,7 +63,8 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
                 continue;
             }
             if let (Action::Run(call), None) = (action, refusal) {
-                let (client, is_traced) = (Client::of_ticket(ticket), ticket & Request::TRACED != 0);
+                let (client, is_traced) =
+                    (Client::of_ticket(ticket), ticket & Request::TRACED != 0);
                 let history = DeferralHistory { client, is_traced, ..DeferralHistory::default() };
                 send_call(Order::new(slot), hash, history, call.into(), cx);
                 cx.outbox.summary.has_new_calls = true;

@@ -125,7 +125,8 @@ mod tests {
 
     #[test]
     fn one_clients_lookups_leave_room_for_anothers() {
-        let (mut lookups, mut answers) = (ReplyLookups::default(), Answers::new(Reservation::default()));
+        let (mut lookups, mut answers) =
+            (ReplyLookups::default(), Answers::new(Reservation::default()));
         let most = TUNING.replies.max_lookups;
         for (client, count, waiters) in [(Client(1), 2 * most, most), (Client(2), 9, most + 9)] {
             for ticket in (0..count as u64).map(|number| client.ticket(number)) {

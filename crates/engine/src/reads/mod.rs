@@ -234,8 +234,9 @@ impl Reads {
                 return self.answer(read.waiter, &Answer::set_aside(position, false));
             }
         };
+        let entity = transaction.root.hash();
         let flow = (transaction.function, crate::Client::of_ticket(read.waiter.ticket));
-        let budget_key = BudgetKey { entity: transaction.root.hash(), flow, order: transaction.order };
+        let budget_key = BudgetKey { entity, flow, order: transaction.order };
         match self.budget.admit(budget_key, None) {
             Ok(()) => read.queued_since = None,
             Err(cause) => {

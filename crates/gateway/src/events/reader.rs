@@ -115,16 +115,18 @@ impl Reader {
                 *source = self.reopen(0).await?;
                 continue;
             };
-            if source.unwritten.is_empty() { source.unwritten = match records.next().await {
-                Some(Ok(records)) => records.into(),
-                failure => {
-                    let error = failure.and_then(Result::err);
-                    let cause = error.map_or("its reader ended".into(), |it| it.to_string());
-                    sleep(TUNING.events.retry_pause).await;
-                    *source = self.replace(source.failures, &cause).await?;
-                    continue;
-                }
-            }; }
+            if source.unwritten.is_empty() {
+                source.unwritten = match records.next().await {
+                    Some(Ok(records)) => records.into(),
+                    failure => {
+                        let error = failure.and_then(Result::err);
+                        let cause = error.map_or("its reader ended".into(), |it| it.to_string());
+                        sleep(TUNING.events.retry_pause).await;
+                        *source = self.replace(source.failures, &cause).await?;
+                        continue;
+                    }
+                };
+            }
             self.check_record()?;
             let records = &mut source.unwritten;
             let is_marked = |(at, record): &(usize, Record)| record.offset < self.cursor.next[*at];
@@ -159,7 +161,9 @@ impl Reader {
     /// Takes the first records, and returns their lines.
     fn write(&mut self, records: &mut VecDeque<(usize, Record)>) -> io::Result<Bytes> {
         let (mut count, mut bytes, cursor_bytes) = (0, 0, self.cursor.text().len() + 32);
-        while let Some((_, record)) = records.get(count).filter(|_| bytes < TUNING.events.part_bytes) {
+        while let Some((_, record)) =
+            records.get(count).filter(|_| bytes < TUNING.events.part_bytes)
+        {
             (count, bytes) = (count + 1, bytes + cursor_bytes + record.bytes.len());
         }
         let (mut lines, mut events) = (Vec::with_capacity(bytes), 0);

@@ -206,7 +206,10 @@ fn one_tokens_lookup_passes_the_queue_of_anothers() {
     }
     let mut record = Waiting::new(Batch::verify(record.finish().into()).unwrap(), Duration::ZERO);
     let (size, usage) = (EpochSizer::new(Tuning::DEFAULT, 1), &mut Usage::default());
-    let taken = Scheduler::default().take(&mut [&mut record], usize::MAX, &size, Duration::ZERO, usage);
+    let taken =
+        Scheduler::default().take(&mut [&mut record], usize::MAX, &size, Duration::ZERO, usage);
     assert!(!record.is_empty());
-    assert!(taken.parts[0].iter().flat_map(Batch::requests).any(|it| it.ticket == Client(2).ticket(0)));
+    assert!(
+        taken.parts[0].iter().flat_map(Batch::requests).any(|it| it.ticket == Client(2).ticket(0))
+    );
 }

@@ -54,7 +54,10 @@ impl Recent {
 
 /// The tails by topic. Each lasts as long as its task.
 #[derive(Clone, Default)]
-pub(super) struct Tails { by_topic: Arc<Mutex<BTreeMap<String, Weak<Mutex<Tail>>>>>, recent: Arc<Mutex<Recent>> }
+pub(super) struct Tails {
+    by_topic: Arc<Mutex<BTreeMap<String, Weak<Mutex<Tail>>>>>,
+    recent: Arc<Mutex<Recent>>,
+}
 
 struct Tail {
     next: Vec<Offset>,
@@ -99,7 +102,8 @@ impl Follower {
         let batch = loop {
             match &mut self.source {
                 Source::Own(own) => break own.batches.next().await?,
-                Source::Tail(tail) => match tail.recv().await.ok().and_then(|it| it.lock().clone()) {
+                Source::Tail(tail) => match tail.recv().await.ok().and_then(|it| it.lock().clone())
+                {
                     Some(records) => break Ok(records),
                     None => self.source = Source::own(&self.brokers, &self.topic, &self.next),
                 },

@@ -140,7 +140,8 @@ impl Outbound {
     fn push_note(&mut self, note: &PeerMessage) {
         let body = [&[NOTE], &note.encode()[..]].concat();
         let length = ((body.len() + CHECKSUM_BYTES) as u64).to_be_bytes();
-        self.pieces.push_back([&length[..], &body, &crc32_iscsi(&body).to_be_bytes()].concat().into());
+        self.pieces
+            .push_back([&length[..], &body, &crc32_iscsi(&body).to_be_bytes()].concat().into());
     }
 
     fn write_to(&mut self, socket: &mut impl Write) -> io::Result<()> {
@@ -156,7 +157,9 @@ impl Outbound {
 
 fn decode(message: &Bytes) -> Result<Event, Malformed> {
     let message = match message.split_last_chunk() {
-        Some((body, checksum)) if crc32_iscsi(body).to_be_bytes() == *checksum => message.slice_ref(body),
+        Some((body, checksum)) if crc32_iscsi(body).to_be_bytes() == *checksum => {
+            message.slice_ref(body)
+        }
         _ => {
             tracing::warn!("a message from another worker was damaged on its way");
             return Err(Malformed("checksum from a peer"));
