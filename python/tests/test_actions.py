@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import COMMAND, run, up, wait_until
+from cluster import COMMAND, clock_moved, run, up, wait_until
 from epochwright import (
     Abort,
     Aborted,
@@ -224,14 +224,16 @@ def wait(attempt: Attempt, number: int) -> str:
 )
 
 
-def test_a_refusal_after_a_restore_is_unknown(tmp_path: Path) -> None:
+@pytest.mark.parametrize("days", [0, -1])
+def test_a_refusal_after_a_restore_is_unknown(tmp_path: Path, days: int) -> None:
     app, (old, backup, new) = tmp_path / "app" / "jobs.py", (tmp_path / it for it in "abc")
     app.parent.mkdir()
     app.write_text(WITH_ACTIONS)
     with up(app, old, "--runners=0") as cluster, Client(cluster.gateways) as client:
         client.entity("job", "1").run(how="refuse")
         assert run("backup", "--dir", old, "--to", backup).returncode == 0
-    assert run("restore", app, "--from", backup, "--dir", new).returncode == 0
+    with clock_moved(days):
+        assert run("restore", app, "--from", backup, "--dir", new).returncode == 0
     with up(app, new, "--runners=1") as cluster, Client(cluster.gateways) as client:
         wait_until(client.entity("job", "1").get)
         assert client.entity("job", "1").get() == ["False no"]

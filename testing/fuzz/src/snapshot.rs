@@ -57,12 +57,15 @@ async fn write() -> Result<Vec<(String, Bytes)>, Error> {
     for epoch in 1..=2 {
         let mut changes = Changes::default();
         for key in 0..4 {
-            changes.put(&[b'e', 1, b'w', key * epoch], &[0, 0, 0, 0, 8, 1, 2, 3, 4, 5, 6, 7, 8]);
+            changes.put(
+                &[b'e', 1, 0, 0, 0, b'w', key * epoch],
+                &[0, 0, 0, 0, 8, 1, 2, 3, 4, 5, 6, 7, 8],
+            );
             changes.put(&[b'r', key, epoch], &[key; 20]);
         }
-        changes.delete(&[b'e', 1, b'w', 10]);
-        changes.put(&[b'h', 1, b'w', 0, epoch, 0, 0, 0], &[0; 36]);
-        changes.share(vec![b'f', 1, b'w', 0, epoch, 0, 0, 0], Some([epoch; 50].into()));
+        changes.delete(&[b'e', 1, 0, 0, 0, b'w', 10]);
+        changes.put(&[b'h', 1, 0, 0, 0, b'w', 0, epoch, 0, 0, 0], &[0; 36]);
+        changes.share(vec![b'f', 1, 0, 0, 0, b'w', 0, epoch, 0, 0, 0], Some([epoch; 50].into()));
         writer.stage(epoch.into(), vec![(0, changes)]).await.store().await?;
     }
     let mut objects = Vec::new();

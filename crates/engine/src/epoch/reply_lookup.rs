@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::model::expiry;
-use crate::model::waiter::{Answers, Waiter};
+use crate::model::waiter::{Answers, Waiter, is_reply};
 use crate::tuning::TUNING;
 use crate::{Answer, Client, PartitionId, Reservation, Retention};
 
@@ -93,7 +93,8 @@ impl ReplyLookups {
 
     /// Sends the results of the lookups that finished since the last epoch. `time` is this epoch's.
     pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
-        for ReplyLookup { id, reply, is_deferred, is_damaged, .. } in self.answered.drain(..) {
+        for ReplyLookup { id, mut reply, is_deferred, is_damaged, .. } in self.answered.drain(..) {
+            let is_damaged = reply.take_if(|it| !is_reply(it)).is_some() || is_damaged;
             for waiter in self.waiting.remove(&id).expect("each lookup is answered once") {
                 self.waiters -= 1;
                 *self.waiters_by_client.entry(Client::of_ticket(waiter.ticket)).or_default() -= 1;

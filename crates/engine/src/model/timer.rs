@@ -177,6 +177,14 @@ impl<'a> DueTimer<'a> {
         postcard::from_bytes(bytes).expect("an engine encoded this timer")
     }
 
+    /// Whether an engine could have encoded this.
+    pub(crate) fn is_valid(bytes: &'a [u8]) -> bool {
+        let Ok(Self { id, stored }) = postcard::from_bytes(bytes) else { return false };
+        let Some([length, rest @ ..]) = id.0.get(TIME_BYTES..) else { return false };
+        let parts = rest.split_at_checked(usize::from(*length));
+        parts.is_some_and(|(name, entity)| Timer::is_valid(entity, name, stored))
+    }
+
     /// The arguments that the engine has put after it, in place of the timer's own.
     pub(crate) fn supplied(bytes: &'a [u8]) -> Option<&'a [u8]> {
         let (_, rest) =

@@ -64,6 +64,16 @@ impl Order {
         (-(self.0 >> Slot::BITS) % (Self::LANE >> Slot::BITS)) as u32
     }
 
+    /// Whether [`deferred`](Self::deferred) can have made it.
+    pub(crate) fn is_deferred(self) -> bool {
+        (-2 * Self::LANE..0).contains(&self.0) && self.age() > 0
+    }
+
+    /// No two transactions of an epoch have the same.
+    pub(crate) fn without_lane(self) -> (u32, Slot) {
+        (self.age(), self.0 as Slot)
+    }
+
     pub(crate) fn lane(self) -> Lane {
         match self.0 {
             0.. => Lane::New,

@@ -102,3 +102,9 @@ fn answer_for(waiter: Waiter, reply: &[u8]) -> Option<&[u8]> {
     let (fingerprint, answer) = reply.split_first_chunk().expect("a recorded reply");
     waiter.fingerprint.is_none_or(|other| other == *fingerprint).then_some(answer)
 }
+
+/// Whether an engine could have recorded this reply.
+pub(crate) fn is_reply(reply: &[u8]) -> bool {
+    let answer = reply.get(size_of::<Fingerprint>()..).map(postcard::take_from_bytes::<Answer>);
+    matches!(answer, Some(Ok((_, []))))
+}

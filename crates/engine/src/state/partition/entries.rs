@@ -2,6 +2,7 @@
 
 use super::Partition;
 use super::maps::EntryKey;
+use super::well_formed::is_well_formed;
 use crate::model::key::EntityKey;
 use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
 use crate::model::large::{Large, ValueId};
@@ -12,7 +13,9 @@ impl Partition {
     /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values
     /// may be left out, and are then [absent](crate::Absent).
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
-        if let [ENTITY, key @ ..] = key {
+        if !is_well_formed(key, value) {
+            return Err(Malformed("snapshot entry"));
+        } else if let [ENTITY, key @ ..] = key {
             self.entities.load(key, value);
             return Ok(());
         } else if let [ENTRY, rest @ ..] = key {
