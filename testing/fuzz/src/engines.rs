@@ -54,13 +54,13 @@ pub(crate) fn rows(mut input: &[u8]) -> bool {
 
 const SAVED_EPOCHS: usize = 10;
 
-/// In its last epoch memory is short, which defers calls.
+/// No hold is confirmed, which leaves timers. In its last epoch memory is short, which defers calls.
 static SOUND: LazyLock<Vec<(Vec<u8>, Vec<u8>)>> = LazyLock::new(|| {
     let mut cluster = engines(1);
-    for (epoch, input) in (1..=SAVED_EPOCHS).zip(EPOCHS.iter()) {
+    for (epoch, input) in (1..=SAVED_EPOCHS).zip(EPOCHS.iter()).filter(|(epoch, _)| *epoch != 9) {
         cluster.run(&Input { is_full: epoch == SAVED_EPOCHS, ..input.clone() });
     }
-    let changes = cluster.engines[0].checkpoint(cluster.epoch).remove(0).1.to_vec();
+    let changes = cluster.engines[0].checkpoint(SAVED_EPOCHS as u64).remove(0).1.to_vec();
     changes.into_iter().filter_map(|(key, value)| Some((key.to_vec(), value?.to_vec()))).collect()
 });
 

@@ -414,14 +414,15 @@ async fn nor_is_one_behind_megabytes_of_events() {
 #[tokio::test]
 async fn few_lines_are_written_for_a_client_that_takes_none() {
     let (cluster, gateway) = Cluster::start().await;
-    publish(&cluster, 0..20_000);
+    let event = |n| format!(r#"{{"position":[1,{n}],"value":{n:20000}}}"#);
+    cluster.change(|state| state.events.extend((0..500).map(|n| event(n).into())));
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(4096).unwrap();
     let mut stalled = socket.connect(gateway).await.unwrap();
     stalled.write_all(b"GET /v1/events/tickets HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
     stalled.read_exact(&mut [0; 1000]).await.unwrap();
     let client = Client::new(gateway);
-    assert_eq!(values(client, ALL).await, Vec::from_iter(0..20_000));
-    let unread = client.metric("events_sent_total").await - 20_000;
-    assert!(unread < 2000, "{unread} lines were written for it");
+    assert_eq!(values(client, ALL).await, Vec::from_iter(0..500));
+    let unread = client.metric("events_sent_total").await - 500;
+    assert!(unread <= 12, "{unread} lines were written for it");
 }

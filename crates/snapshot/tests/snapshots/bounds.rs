@@ -106,7 +106,7 @@ fn a_restore_needs_few_requests_however_many_partitions_and_checkpoints() {
     for _ in 0..1000 {
         for partition in 0..32 {
             cluster.write(partition, key(b'r', random.random()), Some(vec![1; 20]));
-            cluster.write(partition, key(b'e', random.random_range(0..100)), Some(vec![1; 20]));
+            cluster.write(partition, key(b'e', random.random_range(0..100)), Some(vec![15; 20]));
         }
         tick(&mut cluster);
     }
