@@ -121,7 +121,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W64](W64.md) | A second range dropped the first bound | fixed |
 | [W65](W65.md) | `forward` let events overtake one that Kafka refused | fixed |
 | [W66](W66.md) | A unique index grants a duplicate to an entity that is made again | fixed |
-| [W67](W67.md) | A repeat was rejected after an upgrade had added an optional parameter | partly fixed |
+| [W67](W67.md) | A repeat was rejected after an upgrade had added an optional parameter | fixed |
 | [W68](W68.md) | The TypeScript client took a broken stream of events for a complete one | fixed |
 | [W69](W69.md) | The TypeScript client left out getters | fixed |
 | [W70](W70.md) | Commands took a 404 for success | fixed |
@@ -341,7 +341,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K24](K24.md) | A client's argument can stall others | partly fixed |
 | [K25, the log's part](K25-log.md) | A purge succeeded while a stopped replica kept the data | fixed |
 | [K25](K25-engine.md) | A purge leaves a dropped type's timers and an action's arguments | fixed |
-| [K26](K26.md) | Nothing warned before a certificate expired | partly fixed |
+| [K26](K26.md) | Certificates expired unannounced or leaked for all, and workers trusted damaged bytes | partly fixed |
 | [K27](K27.md) | A rebooted replica waits for both others | open |
 | [K28](K28.md) | A log that had filled two disks could not trim itself free | fixed |
 | [K31](K31.md) | Your own Kafka can stop commits for over 30 s | open |
