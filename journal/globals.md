@@ -49,6 +49,7 @@ A list says which packages keep no state.
 | Filling in was undone, and any other change aborted, so that a global counter would not number all orders alike. | The line was arbitrary. A cache that counts its size, or a flag that goes from 0 to 1, aborted every call, while a new entry vanished in silence. | One rule for all changes. |
 | A callee found the modules as loaded too, so that placement could not matter. | A loop over 1,000 entities filled a table 1,000 times. Only a program that passes values in globals can tell the difference. | A run is undone once, at its end. |
 | Only the names in the entity's function counted. | A set-up behind `eval`, `getattr` or an argument's `__post_init__` was undone in part, and equal calls committed 119 and then 100. | Reflection reaches all that the modules hold. Every helper that uses a changed variable counts too, however it came to run. |
+| `modules` and `configure` named a library's state on any object, and so did all of `csv` or `io`. | A field called `modules` let an aborted change stay. | Those names count only beside their modules'. Of such a package, only an instance that a module holds counts. |
 
 **A table that is filled on first use is still filled in each call.** We looked for a way to keep it, and built none, since each lets a call see what an aborted one did:
 

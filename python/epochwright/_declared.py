@@ -72,12 +72,15 @@ class Declared:
         is_unchanged = checked is read or _stored.is_identical(checked, read)
         return value if is_unchanged else self._as_if_sent(value)
 
+    def fits(self, value: Any) -> bool:
+        return fits(value, self._receiver.type)
+
     def fit(self, value: Any) -> Any:
         """Like `enforce`, but a value that has other classes is converted or refused, as if sent.
 
         Under a type without constraints, one that fits may have what JSON lacks.
         """
-        if not fits(value, self._receiver.type):
+        if not self.fits(value):
             read = self._as_if_sent(value)
             return value if _stored.is_identical(value, read) else read
         if self.is_constrained:

@@ -12,7 +12,7 @@ import itertools
 import typing
 from collections.abc import Callable, Iterator
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -22,6 +22,7 @@ from ._declared import Declared
 from ._entity import Entity
 from ._members import abort, function_hints, is_marked, place, replace, written_members
 from ._proof import proof
+from ._same_objects import change_detector, once_if_large
 from ._sharing import needs_a_copy
 
 #: For each function: by entity type, what enforces each of its hints, by name.
@@ -29,6 +30,16 @@ _checks: dict[Any, dict[type, dict[str, Check]]] = {}
 #: A mixin may also serve a class that is no entity type.
 _NO_ENTITY: dict[str, Check] = {}
 _Types = Iterator[tuple[str, Declared]]
+_LOST_CHANGE = (
+    "it lacks the declared classes, so it was copied, and then the copy was changed; make the hint "
+    "and the value agree"
+)
+
+
+class _Copy(NamedTuple):
+    """What a check returns for a mutable value that it had to convert."""
+
+    value: Any
 
 
 def check_direct_calls(entity: type) -> None:
@@ -49,7 +60,15 @@ def check_direct_calls(entity: type) -> None:
 def _enforcer(declared: Declared, is_private: bool) -> Check:
     is_proved = proof(declared.hint, msgspec.json.encode, bool(declared.check)).encode
     enforce = declared.enforce if is_private else declared.fit
-    return lambda value: value if is_proved(value) else check_part(enforce, value)
+
+    def check(value: Any) -> Any:
+        checked = value if is_proved(value) else check_part(enforce, value)
+        # One that fits was changed by a validator, which is there to make another value.
+        if checked is value or is_private or not needs_a_copy(value) or declared.fits(value):
+            return checked
+        return _Copy(checked)
+
+    return check if declared.is_constrained else once_if_large(check)
 
 
 def _function_types(entity: type, owner: type, name: str, function: Any) -> _Types:
@@ -85,16 +104,33 @@ def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(function)
     def check_and_call(self: Entity, /, *given: Any, **named: Any) -> Any:
+        def refusal(parameter: str, problem: object) -> BaseException:
+            code = "unreadable_result" if parameter == "return" else "unreadable_arguments"
+            return abort(code, f"{place(f'{self._name}.{name}', parameter)}: {problem}")
+
         def enforce(parameter: str, value: Any) -> Any:
             # `None` may stand for "not given", whatever the type.
             if parameter not in checks or value is defaults.get(parameter, ...) is None:
                 return value
             try:
-                return _native.call_with_full_limit(checks[parameter], value)
+                checked = _native.call_with_full_limit(checks[parameter], value)
             except Invalid as error:
-                code = "unreadable_result" if parameter == "return" else "unreadable_arguments"
-                raise abort(code, f"{place(f'{self._name}.{name}', parameter)}: {error}") from None
+                raise refusal(parameter, error) from None
+            if type(checked) is not _Copy:
+                return checked
+            has_changed = change_detector(checked.value)
 
+            def refuse_change() -> None:
+                if has_changed():
+                    raise refusal(parameter, _LOST_CHANGE)
+
+            if parameter == "return":
+                _native.check_at_end(value, refuse_change)
+            else:
+                copies.append(refuse_change)
+            return checked.value
+
+        copies: list[Callable[[], None]] = []
         if (checks := by_entity.get(type(self), _NO_ENTITY)) is _NO_ENTITY:
             return function(self, *given, **named)
         places = itertools.chain(in_order, itertools.repeat(other_given))
@@ -116,6 +152,8 @@ def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
             raise
         finally:
             _native.add_frames(-1)
+        for refuse_change in copies:
+            refuse_change()
         return enforce("return", result)
 
     return check_and_call

@@ -58,13 +58,18 @@ def _parts(value: Any, kind: kinds.Type) -> _Parts | None:
         case kinds.EnumType(cls=cls):
             is_right = isinstance(value, cls)
         case kinds.CollectionType(item_type=item) if isinstance(value, _COLLECTIONS[type(kind)]):
-            return ((it, item) for it in value)
+            return _items(value, item)
         case kinds.TupleType(item_types=items) if isinstance(value, tuple):
             return zip(value, items, strict=True) if len(value) == len(items) else None
         case kinds.DictType(key_type=key, value_type=item) if isinstance(value, Mapping):
-            return [*((it, key) for it in value), *((it, item) for it in value.values())]
+            return [*((it, key) for it in value), *_items(value.values(), item)]
         case kinds.TypedDictType(fields=fields) if isinstance(value, dict):
-            given = [(value[it.name], it.type) for it in fields if it.name in value]
+            given = [
+                part
+                for it in fields
+                if it.name in value
+                for part in _items([value[it.name]], it.type)
+            ]
             return given if all(it.name in value for it in fields if it.required) else None
         case kinds.StructType() | kinds.DataclassType() | kinds.NamedTupleType():
             return _members(value, kind.fields) if isinstance(value, class_of(kind)) else None
@@ -77,6 +82,12 @@ def _is_instance(value: Any, classes: Any) -> bool:
     if type(value) is bool or (classes is date and isinstance(value, datetime)):
         return type(value) is classes
     return isinstance(value, classes)
+
+
+def _items(items: Iterable[Any], kind: kinds.Type) -> _Parts:
+    """A field may hold an `int` for a `Decimal`, and must not be copied for that."""
+    takes_int = _parts(Decimal(), kind) is not None
+    return ((it, kind) for it in items if not (takes_int and type(it) is int))
 
 
 def _members(record: Any, fields: Iterable[kinds.Field]) -> _Parts:

@@ -22,8 +22,18 @@ STATELESS = frozenset(
     zoneinfo
     """.split()
 )
-#: The exceptions among their members.
-_SETTERS = ("configure", "modules", "setLevel")
+#: Nor do the functions and classes of these, but their instances do.
+_STATE_IN_INSTANCES = frozenset(
+    """
+    ast bz2 codecs colorsys csv elementtree email errno graphlib gzip io keyword lzma plistlib queue
+    quopri reprlib shlex stat tarfile tomllib weakref weakrefset xml zipfile
+    """.split()
+)
+#: The exceptions among their members. Code uses one if it mentions all its names.
+_SETTERS = (
+    *({"sys", "modules"}, {"structlog", "configure"}, {"logger", "configure"}, {"setLevel"}),
+    *({"register_dialect"}, {"codecs", "register"}),
+)
 #: With these, code can reach what it does not name.
 _REFLECTION = """
     __dict__ __getattribute__ __globals__ __import__ attrgetter eval exec f_globals getattr
@@ -31,9 +41,10 @@ _REFLECTION = """
     """.split()
 
 
-def is_stateless(module: object) -> bool:
+def is_stateless(module: object, of_instance: bool = False) -> bool:
     package = str(module).partition(".")[0]
-    return package in STATELESS or package.removeprefix("_") in STATELESS
+    names = {package, package.removeprefix("_")}
+    return bool(names & STATELESS or (names & _STATE_IN_INSTANCES and not of_instance))
 
 
 def imports_in(code: CodeType) -> Iterator[str]:
@@ -49,11 +60,14 @@ class Reach:
 
     def __init__(self) -> None:
         self._mentioned_by: defaultdict[str, set[str]] = defaultdict(set)
-        self._unwatched = {*_SETTERS}
+        self._unwatched: set[str] = set()
         #: The names of entities' functions. Unlike other code, these never run unannounced.
         self.functions: set[str] = set()
 
     def leads_to(self, place: str, names: Iterable[str]) -> None:
+        names = {*names}
+        if any(map(names.issuperset, _SETTERS)):
+            self.add_unwatched(place)
         for name in names:
             self._mentioned_by[name].update(self.names_of(place))
             if name in self._unwatched:

@@ -165,7 +165,7 @@ class Search:
         self._is_in_row = False
 
     def _note_reach(self, part: Any, place: str) -> None:
-        kind, reach = type(part), self.reach
+        kind, reach, is_instance = type(part), self.reach, False
         if issubclass(kind, types.ModuleType):
             modules = [_names_of(part).get("__name__")]
         elif kind in (types.FunctionType, types.BuiltinFunctionType, _CACHED):
@@ -174,7 +174,8 @@ class Search:
                 reach.leads_to(place, names_in(part.__code__))
                 modules += filter(None, imports_in(part.__code__))
         else:
-            bases = (part if issubclass(kind, type) else kind).__mro__
+            is_instance = not issubclass(kind, type)
+            bases = (kind if is_instance else part).__mro__
             modules = [getattr(it, "__module__", "") for it in bases]
             reach.leads_to(
                 place,
@@ -186,7 +187,8 @@ class Search:
             )
             if not self._is_in_row and self._looks.get(kind, True):
                 reach.leads_to(place, reach.names_of(self._places.setdefault(id(part), place)))
-        if not all(is_stateless(it) or _is_own_module(sys.modules.get(str(it))) for it in modules):
+        others = (it for it in modules if not is_stateless(it, is_instance))
+        if not all(_is_own_module(sys.modules.get(str(it))) for it in others):
             reach.add_unwatched(place)
 
     def _guard_iterator(self, part: Any, name: str, holder: Saved | None) -> None:

@@ -1,4 +1,5 @@
-//! Finds an `Abort` that a function has raised and caught. Raising one gives it a traceback.
+//! Finds why a function that has returned must abort, such as an `Abort` that it has raised and caught.
+//! Raising one gives it a traceback.
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyBaseException;
@@ -7,6 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyType, PyWeakrefReference};
 
 use crate::frame::Frame;
+use crate::reachability::is_unreachable;
 
 /// Those that were made outside functions, such as a module's constants. Any function may raise them.
 static SHARED: Mutex<Vec<Py<PyWeakrefReference>>> = Mutex::new(Vec::new());
@@ -88,4 +90,17 @@ pub(crate) fn raise_caught_abort(py: Python<'_>) -> PyResult<()> {
     let own = made.into_iter().map(|abort| abort.into_bound(py));
     let raised = own.chain(shared(py)).find(|abort| traceback_of(abort).is_some());
     raised.map_or(Ok(()), |abort| Err(PyErr::from_value(abort)))
+}
+
+/// Has `check` called when the running function returns, if anything else then holds a part of `original`.
+#[pyfunction]
+pub(crate) fn check_at_end(original: Py<PyAny>, check: Py<PyAny>) {
+    Frame::if_running(|frame| frame.last_checks.push([original, check]));
+}
+
+pub(crate) fn make_last_checks(py: Python<'_>) -> PyResult<()> {
+    let mut checks = Vec::new();
+    Frame::if_running(|frame| checks = std::mem::take(&mut frame.last_checks));
+    let mut due = checks.iter().filter(|[original, _]| !is_unreachable(original.bind(py)));
+    due.try_for_each(|[_, check]| check.call0(py).map(drop))
 }

@@ -335,6 +335,7 @@ impl epochwright_engine::Application for Functions {
                     changes: Default::default(),
                     stop: None,
                     aborts: Vec::new(),
+                    last_checks: Vec::new(),
                     printed: Default::default(),
                 };
                 let run = || {

@@ -37,6 +37,8 @@ pub(crate) struct Frame<'a> {
     pub(crate) stop: Option<Stop>,
     /// The `Abort`s that were made while it ran. One that was raised counts even if it was caught.
     pub(crate) aborts: Vec<Py<PyAny>>,
+    /// See [`check_at_end`](crate::aborts::check_at_end).
+    pub(crate) last_checks: Vec<[Py<PyAny>; 2]>,
     pub(crate) printed: PartialLine,
 }
 

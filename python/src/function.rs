@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use serde_json::value::RawValue;
 
-use crate::aborts::raise_caught_abort;
+use crate::aborts::{make_last_checks, raise_caught_abort};
 use crate::frame::{Frame, isolated};
 use crate::module_state::as_loaded;
 use crate::proof::Proof;
@@ -205,6 +205,7 @@ impl Function {
         };
         let result = self.method.bind(py).call1(arguments.cast::<PyTuple>()?)?;
         raise_caught_abort(py)?;
+        make_last_checks(py)?;
         Frame::with(|frame| {
             frame.fields.save(py, frame.scope)?;
             if self.read_only && frame.has_changed() {

@@ -111,7 +111,7 @@ fn warn(text: &str) {
 mod _native {
     #[pymodule_export]
     use super::{
-        aborts::{ClassBuilder, note_abort},
+        aborts::{ClassBuilder, check_at_end, note_abort},
         action::Action,
         addition::Additions,
         application::{Application, check_kept},

@@ -302,3 +302,50 @@ def test_a_value_passes_as_it_is_or_as_if_it_were_sent(hint, value, expected):
         else:
             desk.run(is_result)
             assert arrived[-1] is value if expected is SAME else arrived[-1] == expected
+
+
+class Book(Entity):
+    owed: dict[str, Decimal] = {}
+    names: list[str] = ["ada"]
+
+    def credit(self, book: dict[str, Decimal]) -> dict[str, Decimal]:
+        book["bo"] += 30
+        return book
+
+    def enrol(self, names: set[str]) -> None:
+        names.add("bo")
+
+    def members(self, is_new: bool) -> set[str]:
+        return [*self.names] if is_new else self.names
+
+    def extend(self, lines: list[Line], cents: Any) -> None:
+        lines.append(Counted(cents, "buy"))
+
+    def run(self, code: str) -> Decimal:
+        exec(code)
+        return sum(self.owed.values())
+
+
+class Counted(Line):
+    reads = 0
+
+    def __getattribute__(self, name):
+        Counted.reads += name == "cents"
+        return super().__getattribute__(name)
+
+
+def test_a_change_to_what_was_passed_is_kept_or_aborts():
+    book = Kit(Book).entity(Book, "a")
+    assert book.run("self.owed.update(bo=0, cy=0); self.credit(self.owed)['cy'] += 1") == 31
+    book.run("self.members(True).add('bo'); 'bo' in self.members(False)")
+    for code in "self.enrol(self.names)", "self.members(False).add('bo')":
+        with pytest.raises(Aborted, match="the copy was changed"):
+            book.run(code)
+
+
+def test_a_loop_walks_a_large_argument_once_and_then_only_what_it_gains():
+    book = Kit(Book, compare_processes=False).entity(Book, "a")
+    book.run("lines = []\nfor n in range(1000): self.extend(lines, n)")
+    assert Counted.reads < 100_000
+    with pytest.raises(Aborted, match="unreadable_arguments"):
+        book.run("lines = []\nfor n in [*range(200), 'text', 0]: self.extend(lines, n)")

@@ -205,7 +205,7 @@ def test_beside_a_thread_no_change_aborts_a_call(tmp_path: Path) -> None:
 
 
 HIDDEN_FLAG = """
-import queue
+import csv, queue
 from epochwright import Abort, Entity, Value
 
 DONE, TAXES, SEEN = queue.SimpleQueue(), {}, {}
@@ -220,6 +220,8 @@ class Item(Value):
         set_up()
 
 class Till(Entity):
+    modules: str = "a,b"
+
     def gross(self, item: Item | None) -> int:
         SET_UP
         return 100 + TAXES.get("vat", 0)
@@ -228,7 +230,7 @@ class Till(Entity):
         set_up()
 
     def note(self) -> None:
-        SEEN[len(SEEN)] = 1
+        SEEN[len(SEEN)] = next(csv.reader([self.modules]))
         raise Abort(str(len(SEEN)))
 """
 

@@ -1,0 +1,18 @@
+# L41: a change to what was passed through `self` was lost
+
+**Found** by an independent check of the fix for [W79](W79.md), on real processes.
+
+**Seen.** `self.credit(self.owed, ...)` committed a debit without its credit, if the `dict[str, Decimal]` held the `int` 0. So it went with a result that was a field.
+
+**Cause.** A value that lacks its declared classes is converted, which copies it. Nothing noticed a change to the copy.
+
+**Fix.** An `int` in a collection fits a `Decimal`, as it does in a field. Any other copy of a mutable value is watched, and a change to it aborts the call.
+An argument is watched until its callee returns. A result is watched to the end of the run, if something else still holds the original.
+
+To convert in place would put a `Decimal` into the caller's `list[str]`. To refuse every such value would fail programs that only read it.
+
+**Test.** `test_a_change_to_what_was_passed_is_kept_or_aborts` in `python/tests/test_direct_calls.py`.
+
+**Cost.** One more copy of such a value. A callee that changes a converted argument aborts, even if its caller no longer needs the original.
+
+**Limits.** Under a type with a validator, a value is still replaced by what validation makes of it.
