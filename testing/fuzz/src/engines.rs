@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use epochwright_engine::{
     Application, Batch, BatchWriter, EpochInput, Inbox, Input, Lockstep, Partition, Placement,
-    Progress, Reply, Secret, Stamp, Unmonitored, append, kind,
+    Progress, QuarantineDecision, Reply, Secret, Stamp, Unmonitored, append, kind,
 };
 
 static APPLICATION: LazyLock<Arc<dyn Application>> =
@@ -54,11 +54,13 @@ pub(crate) fn rows(mut input: &[u8]) -> bool {
 
 const SAVED_EPOCHS: usize = 10;
 
-/// No hold is confirmed, which leaves timers. In its last epoch memory is short, which defers calls.
+/// No hold is confirmed, which leaves timers. The last two calls are suspects, and so are deferred.
 static SOUND: LazyLock<Vec<(Vec<u8>, Vec<u8>)>> = LazyLock::new(|| {
     let mut cluster = engines(1);
-    for (epoch, input) in (1..=SAVED_EPOCHS).zip(EPOCHS.iter()).filter(|(epoch, _)| *epoch != 9) {
-        cluster.run(&Input { is_full: epoch == SAVED_EPOCHS, ..input.clone() });
+    let suspect = |ticket| cluster.engines[0].request_hash(&format!("{SAVED_EPOCHS}-{ticket}"));
+    let suspects = [14, 15].map(|ticket| (suspect(ticket), QuarantineDecision::IsolatedRetry(0)));
+    for (_, input) in (1..=SAVED_EPOCHS).zip(EPOCHS.iter()).filter(|(epoch, _)| *epoch != 9) {
+        cluster.run(&Input { decisions: suspects.into(), ..input.clone() });
     }
     let changes = cluster.engines[0].checkpoint(SAVED_EPOCHS as u64).remove(0).1.to_vec();
     changes.into_iter().filter_map(|(key, value)| Some((key.to_vec(), value?.to_vec()))).collect()
