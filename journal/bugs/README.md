@@ -50,6 +50,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L40](L40.md) | `--accept-replay-through` took writes that the version could not read | fixed |
 | [L42](L42.md) | `accept-loss` dropped events that came after the loss | fixed |
 | [L39](L39.md) | A repeated restore passed an old backup off as the newest | fixed |
+| [L41](L41.md) | A change to what was passed through `self` was lost | fixed |
 
 ## Wrong answers
 
@@ -309,6 +310,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B46](B46.md) | A method that returns `Result<&str>` no longer compiled | fixed |
 | [B47](B47.md) | A slow read that was polled stopped being answered | fixed |
 | [B50](B50.md) | Casts of some random numbers and hashes aborted | fixed |
+| [B49](B49.md) | A loop of calls through `self` was quadratic | fixed |
 
 ## Shortfalls that the documents admitted
 
@@ -352,7 +354,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K41](K41.md) | A starved worker notices an endless loop late | partly fixed |
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
 | [K43](K43.md) | A late checkpoint makes the next one larger | fixed |
-| [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | partly fixed |
+| [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | fixed |
 | [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | partly fixed |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
 | [K47](K47.md) | A very slow conversion, or a huge note of an index | fixed |
