@@ -28,6 +28,7 @@ Every message between workers now has a CRC-32C. A damaged one closes the link, 
 
 The new fuzz target `rows` edits a snapshot's entries, and runs a sale on what loads. Nothing had checked their form before its first use.
 A load now refuses a malformed key, row, event or deferred call (`well_formed.rs`). A malformed reply counts as damaged, so its ID gets no answer.
+A longer run also found that a large value of length 0 crashed the engine.
 
 **Test.** `no_message_with_a_damaged_byte_is_delivered`, and `rows` in `testing/fuzz/tests/edits.rs`.
 

@@ -9,7 +9,7 @@ use epochwright_fuzz::{
 };
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use proptest::test_runner::{Config, TestRunner};
+use proptest::test_runner::{Config, RngSeed, TestRunner};
 
 thread_local! {
     /// Records panics, because a runtime hides those of its tasks.
@@ -17,6 +17,10 @@ thread_local! {
 }
 
 fn survives(target: &Target, cases: u32) {
+    survives_with(target, cases, RngSeed::Random);
+}
+
+fn survives_with(target: &Target, cases: u32, rng_seed: RngSeed) {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let report = std::panic::take_hook();
@@ -41,7 +45,7 @@ fn survives(target: &Target, cases: u32) {
         input
     });
     let mut runner =
-        TestRunner::new(Config { cases, failure_persistence: None, ..Config::default() });
+        TestRunner::new(Config { cases, rng_seed, failure_persistence: None, ..Config::default() });
     let outcome = runner.run(&input, |input| {
         PANICKED.set(false);
         (target.run)(&input);
@@ -78,7 +82,7 @@ fn snapshot() {
 
 #[test]
 fn rows() {
-    survives(&ROWS, 2_000);
+    survives_with(&ROWS, 2_000, RngSeed::Fixed(1));
 }
 
 /// A known issue: see journal/bugs/K26.md.

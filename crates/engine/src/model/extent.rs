@@ -22,7 +22,7 @@ impl CopyExtent {
 
     /// Every value that is shorter than this one, or about as long.
     pub(crate) fn for_value(bytes: usize) -> Self {
-        Self::LargeFields(bytes.ilog2() as u8 + 1)
+        Self::LargeFields(bytes.max(1).ilog2() as u8 + 1)
     }
 
     pub(crate) fn for_field(field: FieldId) -> Self {
