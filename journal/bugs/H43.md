@@ -12,6 +12,6 @@ The check compacts a copy. A write error in a check ends the start, and no longe
 
 **Cost.** A monitor's start links its tables into a second folder for a moment.
 
-**Limits.** A failed sync in a flush or compaction of the monitor's own can still ruin its database. That counts as the loss of its disk, and the monitor is refilled. Two such losses at once stop the store.
+A failed sync in a flush or compaction of the monitor's own is [K46](K46.md).
 
 **Attacked.** An independent check only read the fix, and found nothing. A copy that a killed check leaves behind is removed before its folder is used again, and a `CURRENT` that names no list is left alone.

@@ -356,7 +356,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K43](K43.md) | A late checkpoint makes the next one larger | fixed |
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | fixed |
 | [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | partly fixed |
-| [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | open |
+| [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | fixed |
 | [K47](K47.md) | A very slow conversion, or a huge note of an index | fixed |
 | [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | partly fixed |
 | [K49](K49.md) | Quick kills start screening | partly fixed |

@@ -93,6 +93,11 @@ pub(super) fn examine_monitor(
     node_dir: &mut NodeDir,
 ) -> anyhow::Result<()> {
     let (database, copy) = (node_dir.data().join("store.db"), node_dir.draft());
+    let compacts = |node_dir: &NodeDir| {
+        let mut compact = cli.program("ceph-kvstore-tool");
+        compact.args(["--debug-rocksdb=3", "--log-to-stderr=true", "rocksdb"]).arg(&copy);
+        passes(node_dir, compact.arg("compact"))
+    };
     let opens = |node_dir: &NodeDir, options: &str| {
         monitor_files::undo_failed_opening(&database)?;
         let mut open = monitor();
@@ -103,13 +108,21 @@ pub(super) fn examine_monitor(
         // A compaction checks the checksums of the tables. It reports a bad one only in its log. A write
         // error can make it ruin the database, so it gets a copy.
         monitor_files::copy(&database, &copy).context("cannot check the disk")?;
-        let mut compact = cli.program("ceph-kvstore-tool");
-        compact.args(["--debug-rocksdb=3", "--log-to-stderr=true", "rocksdb"]).arg(&copy);
-        let is_sound = passes(node_dir, compact.arg("compact"));
+        let is_sound = compacts(node_dir);
         fs::remove_dir_all(&copy)?;
         is_sound
     };
-    examine(node_dir, MONITOR_OPTIONS, opens)
+    examine(node_dir, MONITOR_OPTIONS, opens)?;
+    // It is tried on a copy, so that a disk with other damage stays as it is.
+    if node_dir.trust == Trust::Unreadable && monitor_files::copy(&database, &copy).is_ok() {
+        let helps = monitor_files::undo_last_change(&copy)? && compacts(node_dir)?;
+        fs::remove_dir_all(&copy)?;
+        if helps && monitor_files::undo_last_change(&database)? && opens(node_dir, USUAL_OPTIONS)? {
+            warn!("a write error left {} without a table; undoing that", database.display());
+            node_dir.trust = Trust::Copied;
+        }
+    }
+    Ok(())
 }
 
 fn examine(

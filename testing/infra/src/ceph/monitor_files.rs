@@ -12,6 +12,13 @@ use std::path::Path;
 
 const CURRENT: &str = "CURRENT";
 
+const BLOCK_BYTES: usize = 32 << 10;
+/// A piece of a record begins with a checksum, its length and its kind.
+const HEADER_BYTES: usize = 7;
+const FIRST_PIECES: [u8; 2] = [1, 2];
+/// The first byte of a change that makes write-ahead logs obsolete.
+const FLUSH: u8 = 2;
+
 pub(super) fn log_number(name: &str) -> Option<i64> {
     name.strip_suffix(".log")?.parse().ok()
 }
@@ -40,6 +47,38 @@ pub(super) fn undo_failed_opening(database: &Path) -> io::Result<()> {
     tracing::warn!("a write error left {} without {current}; undoing that", database.display());
     let contents = format!("MANIFEST-{earlier:06}\n");
     epochwright_disk::replace(&database.join(CURRENT), contents.as_bytes(), 0o644)
+}
+
+/// Takes the last change out of the list of tables, as if its flush or compaction had never run. Returns whether it did.
+///
+/// If the change's sync failed, its new tables are gone and its inputs are still there. Opening the database checks
+/// that for a compaction's tables, but not for a flush's write-ahead log. So that is checked here.
+pub(super) fn undo_last_change(database: &Path) -> io::Result<bool> {
+    let Ok(current) = fs::read_to_string(database.join(CURRENT)) else { return Ok(false) };
+    let list = database.join(current.trim_end());
+    let bytes = fs::read(&list).unwrap_or_default();
+    let Some(start) = last_record(&bytes) else { return Ok(false) };
+    let names = fs::read_dir(database)?.flatten().map(|it| it.file_name());
+    let logs = names.filter_map(|it| log_number(it.to_str()?)).count();
+    if bytes.get(start + HEADER_BYTES).is_none_or(|tag| *tag == FLUSH) && logs < 2 {
+        return Ok(false);
+    }
+    epochwright_disk::replace(&list, &bytes[..start], 0o644).map(|()| true)
+}
+
+/// Where it begins, unless it is the first. A record has a piece in each block that it reaches into.
+fn last_record(list: &[u8]) -> Option<usize> {
+    let mut last = 0;
+    for (number, block) in list.chunks(BLOCK_BYTES).enumerate() {
+        let mut at = 0;
+        while let Some(&[.., low, high, kind]) = block.get(at..at + HEADER_BYTES) {
+            if FIRST_PIECES.contains(&kind) {
+                last = number * BLOCK_BYTES + at;
+            }
+            at += HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
+        }
+    }
+    (last > 0).then_some(last)
 }
 
 /// Makes `copy` a database with the same contents. Tables never change, so they are only linked.

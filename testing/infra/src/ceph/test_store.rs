@@ -294,6 +294,7 @@ impl Drop for Node {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
+    use std::os::unix::net::UnixStream;
 
     use nix::unistd::{Whence, lseek};
     use rusty_s3::S3Action;
@@ -408,6 +409,46 @@ mod tests {
         let has_quorum = || store.cli.try_ask(&["quorum_status"]).is_ok();
         ensure!(wait_until(TIMEOUT, has_quorum), "the monitors did not return");
         ensure!(store.cli.get_value("agreed")? == Some("before".to_owned()));
+        Ok(())
+    }
+
+    /// One monitor's sync fails in a flush, and one in a compaction.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn two_monitors_return_after_a_failed_sync_of_a_new_table() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        let library = store.dir.path().join("failing_sync.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/src/ceph/failing_sync.c");
+        output(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library))?;
+        for (monitor, sound_syncs) in [("mon-0", "2"), ("mon-1", "1")] {
+            store.kill(monitor)?;
+            let daemon = store.node(monitor)?.spec.prepare()?.with_env("SOUND_SYNCS", sound_syncs);
+            let daemon = daemon.with_env("LD_PRELOAD", &library.to_string_lossy());
+            let socket = format!("{}/{monitor}.sock", store.dir.path().display());
+            let daemon = daemon.with_env("CEPH_ARGS", &format!("--admin-socket={socket}"));
+            let log = store.dir.path().join(format!("{monitor}.log"));
+            let mut running = daemon.spawn(&File::create(log)?)?;
+            store.cli.set_value(monitor, &"agreed")?;
+            let has_failed = || {
+                let _ = UnixStream::connect(&socket).and_then(|mut socket| {
+                    socket.write_all(b"{\"prefix\": \"compact\"}\0")?;
+                    io::copy(&mut socket, &mut io::sink())
+                });
+                running.ensure_running().is_err()
+            };
+            ensure!(wait_until(TIMEOUT, has_failed), "no sync failed\n{}", store.logs());
+            // After an error RocksDB does this a second later, unless a write has ended the monitor by then.
+            let files = fs::read_dir(store.data_dir(monitor)?.join("data/store.db"))?.flatten();
+            let tables =
+                files.map(|it| it.path()).filter(|it| it.extension() == Some("sst".as_ref()));
+            fs::remove_file(tables.max().context("no table")?)?;
+            drop(running);
+            crate::await_stop(store.data_dir(monitor)?)?;
+            crate::hide_changes(store.data_dir(monitor)?)?;
+        }
+        store.revive()?;
+        store.await_all_monitors()?;
+        ensure!(store.cli.get_values::<String>("mon-")?.len() == 2, "a value is lost");
         Ok(())
     }
 
