@@ -30,4 +30,7 @@ Such a run is stopped after three quarters of its time, and not after one. Nearl
 The tests are `a_loop_on_what_an_earlier_transaction_changes_is_interrupted_in_a_run_and_in_a_check` in `crates/engine/tests/interrupts.rs`, and `test_a_loop_on_a_row_that_an_earlier_call_changes_costs_no_recovery`.
 A call that really takes over 1.5 s, or a quarter of `--call-memory`, now loses that run and an epoch. One that never ends holds up the cluster for 1.5 s more before it is first blamed.
 
+The table's worry came true. With 300 endless calls in one batch, the first was interrupted, and a cut admitted all of them. Each then hung the serial lane in turn, and another call waited for 32 s instead of 7 s.
+So the lane now sheds a function's other calls while it holds a suspect of that function which was slow before it was blamed. `test_other_calls_commit_while_hundreds_loop_on_real_rows` checks that.
+
 **Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside a macro's arguments. Those cost one recovery.

@@ -331,6 +331,19 @@ def test_a_loop_on_a_row_that_an_earlier_call_changes_costs_no_recovery(tmp_path
         assert cluster.logs().count(REPORTED) == 0
 
 
+@pytest.mark.slow
+def test_other_calls_commit_while_hundreds_loop_on_real_rows(tmp_path):
+    (app := tmp_path / "racers.py").write_text(RACERS)
+    call = {"entity": "racer", "function": "run", "args": {"start": 1}}
+    body = "\n".join(json.dumps({"id": str(n), "key": str(n), **call}) for n in range(300))
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
+        with urlopen(f"{cluster.gateways[0]}/v1/batch", body.encode(), timeout=60) as replies:
+            replies.read()
+        before = cluster.logs().count(REPORTED)
+        client.entity("racer", "other").aim_at(goal=1)
+        assert cluster.logs().count(REPORTED) - before <= 4
+
+
 REGIONS = """
 from epochwright import Entity
 
