@@ -8,6 +8,8 @@
 
 **Fix.** It follows those, and also goes by the name of a variable or a field. The rule stays a guess from syntax, so the guide and the changelog now say what it looks at.
 
+A second review found that [W94](W94.md) had made `sum = !sum`, `!sum + 1` and `get_or_insert_with` abort too. Those are followed again.
+
 **Test.** `a_cast_of_bits_still_drops_some` in `crates/epochwright/tests/silent_changes.rs`.
 
 **Cost.** A cast is not checked if any branch of its operand is made of bits.

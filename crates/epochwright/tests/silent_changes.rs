@@ -132,6 +132,10 @@ impl Till {
         let _: Vec<_> = (0..4).map(|_| self.random()).map(|it| it as u8).collect();
         let inverse = !number;
         assert_eq!(inverse as u8, !number as u8);
+        let mut sum = number;
+        sum = !sum;
+        assert_eq!(sum as u8 + 1, (!number + 1) as u8);
+        let _ = *[None][0].get_or_insert_with(|| self.random()) as u8;
         let step = -(tier as i64);
         assert_eq!(number.wrapping_add(step as u64), number - 1);
         let mut bytes = vec![(number >> 8) as u8, (number & 0xff) as u8, -1i8 as u8];

@@ -18,7 +18,7 @@ const SOURCES: [&str; 3] = ["finish", "to_bits", "as_ptr"];
 const SOURCE_PREFIXES: [&str; 5] = ["wrapping_", "rotate_", "from_le_", "from_be_", "from_ne_"];
 const SOURCE_WORDS: [&str; 3] = ["random", "hash", "digest"];
 /// A method with one of these words in its name gives what its closure returns. One of the next gives a count.
-const MAPPINGS: [&str; 6] = ["map", "fold", "reduce", "scan", "then", "else"];
+const MAPPINGS: [&str; 7] = ["with", "map", "fold", "reduce", "scan", "then", "else"];
 const COUNTS: [&str; 3] = ["count", "len", "position"];
 
 pub(crate) fn check(body: &mut syn::Block) {
@@ -49,7 +49,9 @@ impl Casts {
                 | BinOp::BitAnd(_)
                 | BinOp::BitOr(_) => true,
                 BinOp::Rem(_) => false,
-                _ => self.is_bits(&it.left) || self.is_bits(&it.right),
+                _ => {
+                    [&it.left, &it.right].iter().any(|it| self.is_bits(it) || self.is_inverted(it))
+                }
             },
             Expr::MethodCall(it) => {
                 let gives_bits =
@@ -95,11 +97,13 @@ impl Casts {
         matches!(block.stmts.last(), Some(syn::Stmt::Expr(last, None)) if self.is_bits(last))
     }
 
-    /// A `!` may be a condition's, so it says nothing about what is then computed from it.
+    /// A `!` may be a condition's, unless arithmetic takes it as it is.
     fn is_inverted(&self, expression: &Expr) -> bool {
         match expression {
             Expr::Paren(it) => self.is_inverted(&it.expr),
-            Expr::Path(it) => self.inverted.contains(&it.to_token_stream().to_string()),
+            Expr::Path(_) | Expr::Field(_) => {
+                self.inverted.contains(&expression.to_token_stream().to_string())
+            }
             Expr::Unary(it) => matches!(it.op, syn::UnOp::Not(_)),
             _ => false,
         }
@@ -113,6 +117,7 @@ impl Casts {
             (Pat::Ident(it), _) if self.is_inverted(value) => {
                 _ = self.inverted.insert(it.ident.to_string())
             }
+            (Pat::Ident(it), _) => _ = self.inverted.remove(&it.ident.to_string()),
             (Pat::Reference(it), _) => self.bind(&it.pat, value),
             (Pat::Type(it), _) => self.bind(&it.pat, value),
             (Pat::Tuple(patterns), Expr::Tuple(values)) => {
@@ -240,6 +245,11 @@ impl VisitMut for Casts {
             }
             _ => false,
         };
+        if let Expr::Assign(it) = &*expression
+            && self.is_inverted(&it.right)
+        {
+            self.inverted.insert(it.left.to_token_stream().to_string());
+        }
         let mixed = match &*expression {
             Expr::Assign(it) if self.is_bits(&it.right) => Some(&*it.left),
             Expr::Binary(it)
