@@ -31,6 +31,6 @@ The tests are `a_loop_on_what_an_earlier_transaction_changes_is_interrupted_in_a
 A call that really takes over 1.5 s, or a quarter of `--call-memory`, now loses that run and an epoch. One that never ends holds up the cluster for 1.5 s more before it is first blamed.
 
 The table's worry came true. With 300 endless calls in one batch, the first was interrupted, and a cut admitted all of them. Each then hung the serial lane in turn, and another call waited for 32 s instead of 7 s.
-So the lane now sheds a function's other calls while it holds a suspect of that function which was slow before it was blamed. `test_other_calls_commit_while_hundreds_loop_on_real_rows` checks that.
+So the lane now sheds a function's other calls in the epoch that sets one of them aside. A first form asked whether the suspect had been slow before, and changed nothing. `test_other_calls_commit_while_hundreds_loop_on_real_rows` checks that.
 
 **Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside a macro's arguments. Those cost one recovery.

@@ -99,7 +99,7 @@ impl Serial {
         let (is_quick, done_before) = (held < TUNING.commit.max_quick_hold, self.done.len());
         let (scratch, asked) = (&mut Scratch::default(), &mut KeyMap::default());
         self.queue.sort_by_key(|attempt| attempt.transaction.order);
-        self.shed_behind_slow_suspects();
+        self.shed_behind_bad_calls();
         let mut rest = std::mem::take(&mut self.queue).into_iter();
         for mut attempt in rest.by_ref() {
             // The first run may have spread these bytes over many workers, so they go back to the owners.
@@ -183,11 +183,10 @@ impl Serial {
 
     /// An interrupted call brings its function's waiting calls here. If it has then hung a worker, each of them
     /// might do so in turn, and no epoch would finish in between.
-    fn shed_behind_slow_suspects(&mut self) {
-        let suspects = self.queue.iter().filter(|it| it.is_suspect).map(|it| &it.transaction);
-        let slow =
-            Vec::from_iter(suspects.filter(|it| it.history.time_used > 0).map(|it| it.function));
-        for attempt in self.queue.iter_mut().filter(|it| slow.contains(&it.transaction.function)) {
+    fn shed_behind_bad_calls(&mut self) {
+        let set_aside = self.queue.iter().filter(|it| it.status == Status::SetAside);
+        let bad = Vec::from_iter(set_aside.map(|it| it.transaction.function));
+        for attempt in self.queue.iter_mut().filter(|it| bad.contains(&it.transaction.function)) {
             if attempt.status == Status::Ready && !attempt.is_suspect && !attempt.must_finish {
                 attempt.status = Status::Shed;
             }
