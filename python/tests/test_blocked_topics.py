@@ -1,5 +1,7 @@
 """A topic that takes no events holds up only what emits to it."""
 
+from pathlib import Path
+
 import pytest
 
 from cluster import up, wait_until
@@ -53,7 +55,7 @@ class Desk(Entity):
 
 
 @pytest.mark.slow
-def test_a_refused_topic_holds_up_no_other_timer_action_or_job(tmp_path):
+def test_a_refused_topic_holds_up_no_other_timer_action_or_job(tmp_path: Path) -> None:
     (app := tmp_path / "desks.py").write_text(APP)
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
 
