@@ -4,6 +4,7 @@
 |---|---|
 | `feed` loses messages when Kafka truncates a partition, exits on a passing "offset out of range", and skips the start of a topic that was made again. | Real: [L35](L35.md). |
 | `feed` never advances over a slow link. | Real: [H75](H75.md). |
+| `forward` never finishes a batch of 4 MiB below about 2 Mbit/s. | Real by its code, which gave a whole batch 20 s, and then sent it again. Now each confirmation renews that time. The test is in `forwarder.rs`; it was not tried on a slow link. |
 | Commands take a 404 for success. | Real: [W70](W70.md). |
 | UTF-16 without a byte order mark does not get 415. | Real: [B36](B36.md). |
 | The routes for actions and jobs never unquote `Idempotency-Key`. | Real, and fixed with [W62](W62.md). |
@@ -16,6 +17,5 @@ Not tried yet:
 - `suspects cancel ..` may never reach its ID, and nginx answers the keys `../../../../x` and `a\0b` itself.
 - A schema that also takes text skips `import`'s check for an ambiguous `1.234`.
 - A quoted ID may wait through two deadlines.
-- `forward` may never finish a batch of 4 MiB below about 2 Mbit/s.
 - After going back to fb3f8a36, its `import` may number a fixed file's rows differently.
 - Of two equal rows that fb3f8a36 imported, the first may have aborted. If one is then fixed, `import` may halt and list the other as refused.

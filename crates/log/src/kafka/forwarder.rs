@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use futures::TryFutureExt;
-use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminOptions, NewTopic, TopicReplication};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -81,7 +81,7 @@ impl KafkaForwarder {
             let delivery = producer.send_result(record).map_err(|(error, _)| error)?;
             deliveries.push(async { anyhow::Ok(delivery.await?.map_err(|(error, _)| error)?) });
         }
-        let Ok(delivered) = timeout(TIMEOUT, try_join_all(deliveries)).await else {
+        let Some(delivered) = confirmed(deliveries).await else {
             let cause = self.brokers.auth_error().await;
             return Err(anyhow!(cause.unwrap_or("no broker has confirmed the events".into())));
         };
@@ -110,5 +110,33 @@ impl KafkaForwarder {
             .set("partitioner", "murmur2")
             .set("batch.size", self.batch_bytes.to_string());
         config
+    }
+}
+
+/// `None` if no delivery has ended for a while. On a slow link, all together may take any time.
+async fn confirmed(
+    deliveries: impl IntoIterator<Item = impl Future<Output = anyhow::Result<impl Sized>>>,
+) -> Option<anyhow::Result<()>> {
+    let mut open = FuturesUnordered::from_iter(deliveries);
+    loop {
+        match timeout(TIMEOUT, open.try_next()).await.ok()? {
+            Ok(Some(_)) => {}
+            ended => return Some(ended.map(drop)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_batch_is_given_up_only_if_it_makes_no_progress() {
+        let after = async |seconds| {
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            anyhow::Ok(())
+        };
+        assert!(matches!(confirmed([45, 15, 30].map(after)).await, Some(Ok(()))));
+        assert!(confirmed([15, 45].map(after)).await.is_none());
     }
 }
