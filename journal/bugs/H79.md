@@ -11,6 +11,10 @@ Such a worker is not evicted for being slow until others have its partitions too
 
 **Test.** `a_cluster_sells_without_a_zone_and_the_store_just_after_an_eviction` on real processes, and the simulator's `a_zone_fails_over_without_the_store_just_after_an_eviction`.
 
+**The first fix missed two cases,** which an independent check found on real processes. With one member left, the view had no list of standbys, so the partitions were dealt without regard to who held them.
+And once no worker reached the store, the lost workers were never evicted, so no recovery began whose loads could stand still. That eviction now takes the holders back itself.
+`the_last_member_and_an_evicted_worker_go_on_without_the_store` and `an_evicted_worker_is_taken_back_although_nobody_has_reached_the_store_for_long` test those.
+
 **Cost.** A slow worker can be a member for as long as the store hangs.
 
 **Limits.** If the evicted worker has died, both copies are gone, and only the store can help.

@@ -238,6 +238,37 @@ mod tests {
         }
     }
 
+    async fn pause_until_evicted(world: &World, worker: usize) {
+        let (count, process) = (members(world).len(), world.live_worker(worker).unwrap());
+        process.scope.pause();
+        await_members(world, count - 1).await;
+        world.sleep_random(0..500).await;
+        process.scope.resume();
+    }
+
+    #[test]
+    fn the_last_member_and_an_evicted_worker_go_on_without_the_store() {
+        with_standbys_for(14, async |world| {
+            (3..WORKERS).for_each(|worker| world.request_shutdown(worker));
+            await_members(world, 3).await;
+            world.sleep_random(1000..1500).await;
+            add_trouble(world, NetworkFault::StuckStore);
+            pause_until_evicted(world, 2).await;
+            lose_for(7, world, &[world.below(2)]).await;
+        });
+    }
+
+    #[test]
+    fn an_evicted_worker_is_taken_back_although_nobody_has_reached_the_store_for_long() {
+        with_standbys_for(14, async |world| {
+            add_trouble(world, |worker| NetworkFault::BrokenLink(worker, Node::Store));
+            world.sleep_random(4000..4500).await;
+            pause_until_evicted(world, 2).await;
+            let zone = world.below(2);
+            lose_for(5, world, &[zone, zone + 3]).await;
+        });
+    }
+
     #[test]
     fn neither_a_relief_nor_the_failover_after_it_needs_the_store() {
         with_standbys(async |world| {

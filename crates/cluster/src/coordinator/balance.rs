@@ -110,7 +110,8 @@ impl Balance {
                 view.standby_of(id).filter(|it| members.contains(it) && health.keeps_standbys(it));
             Some((id, self.heir(id, &members, health).or(loading)?.incarnation))
         };
-        let mut claims = Claims::from_iter((0..view.standbys.len() as u32).filter_map(claim));
+        let mut claims =
+            Claims::from_iter((0..view.placement.owners.len() as u32).filter_map(claim));
         if claims.is_empty() {
             return keeping_standbys(view, self.deal(view, members, &claims, health), &claims);
         }
@@ -120,7 +121,7 @@ impl Balance {
         let next = next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody);
         // A worker that is taken back must keep its other copies too, since the rest of a zone may follow.
         let copy = |id| Some((id, self.heir(id, &next.members, health)?.incarnation));
-        let copies = Claims::from_iter((0..view.standbys.len() as u32).filter_map(copy));
+        let copies = Claims::from_iter((0..view.placement.owners.len() as u32).filter_map(copy));
         keeping_standbys(view, next, &copies)
     }
 

@@ -188,8 +188,14 @@ impl Coordinator {
     }
 
     /// Adds the relieved workers that hold what the survivors would have to load, since a slow worker is better than
-    /// a pause. Returns whether the new view then needs nothing from the store.
-    fn recall_holders(&self, health: &ClusterHealth<'_>, members: &mut Vec<Member>) -> bool {
+    /// a pause. If nobody reaches the store, it adds evicted ones too. Returns whether the new view then needs
+    /// nothing from the store.
+    fn recall_holders(
+        &self,
+        health: &ClusterHealth<'_>,
+        has_store: bool,
+        members: &mut Vec<Member>,
+    ) -> bool {
         let Some(view) = health.view else { return false };
         let resting = self.heartbeats.present().filter(|it| {
             self.probation.is_resting(it.member.incarnation)
@@ -199,11 +205,14 @@ impl Coordinator {
                 && members.iter().all(|member| member.name != it.member.name)
         });
         let resting = Vec::from_iter(resting.map(|it| it.member.clone()));
+        let evicted = if has_store { Vec::new() } else { self.reserve(health, members) };
         let mut is_swap = members.iter().all(|member| health.members.contains(member));
         let lost = (0..).zip(health.members).filter(|(_, member)| !members.contains(member));
         for id in Vec::from_iter(lost.flat_map(|(owner, _)| view.placement.owned_by(owner))) {
             if self.balance.heir(id, members, health).is_none() {
-                let holder = self.balance.heir(id, &resting, health);
+                let holder = [&resting, &evicted]
+                    .into_iter()
+                    .find_map(|it| self.balance.heir(id, it, health));
                 is_swap &= holder.is_some();
                 members.extend(holder.cloned());
             }
@@ -219,7 +228,7 @@ impl Coordinator {
             return None;
         }
         let (mut members, evicted) = (self.survivors(health, &faults), named(&faults));
-        let is_swap = self.recall_holders(health, &mut members);
+        let is_swap = self.recall_holders(health, has_store, &mut members);
         // Without the store only standbys could take over. Otherwise it is best that the member comes back.
         if !has_store && !is_swap {
             return None;
@@ -250,18 +259,24 @@ impl Coordinator {
         })
     }
 
-    /// Takes evicted workers back early, if a recovery's loads stand still and they hold all that it lacks.
-    fn recall(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Change> {
-        let view = health.view.filter(|_| health.any_is(Activity::Loading))?;
+    /// The former members that could join these for the partitions that they hold.
+    fn reserve(&self, health: &ClusterHealth<'_>, members: &[Member]) -> Vec<Member> {
         let reserve = self.heartbeats.present().filter(|it| {
             self.probation.is_in_reserve(it.member.incarnation)
                 && it.member.version == health.version
                 && it.condition.view == health.number
+                && it.self_check.reaches_log
                 && !it.condition.leaving
-                && health.members.iter().all(|member| member.name != it.member.name)
-                && reaches_all(it, health)
+                && members.iter().all(|member| member.name != it.member.name)
+                && reaches_all(it, health, members)
         });
-        let reserve = Vec::from_iter(reserve.map(|it| it.member.clone()));
+        reserve.map(|it| it.member.clone()).collect()
+    }
+
+    /// Takes evicted workers back early, if a recovery's loads stand still and they hold all that it lacks.
+    fn recall(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Change> {
+        let view = health.view.filter(|_| health.any_is(Activity::Loading))?;
+        let reserve = self.reserve(health, health.members);
         let mut members = health.members.to_vec();
         for id in (0..view.placement.owners.len() as u32).filter(|id| health.is_being_loaded(*id)) {
             let owner = health.lately(view.owner_of(id)?)?;

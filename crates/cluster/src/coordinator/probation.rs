@@ -184,7 +184,10 @@ impl Probation {
             let is_resting = record.was_relieved && !is_short_handed;
             let can_save =
                 !matches!(spare.self_check.store_test, StoreTest::Open | StoreTest::Failed);
-            if !can_save || spare.condition.lacks_memory || !reaches_all(spare, health) {
+            if !can_save
+                || spare.condition.lacks_memory
+                || !reaches_all(spare, health, health.members)
+            {
                 continue;
             }
             healthy.push(spare.member.incarnation);
@@ -236,9 +239,13 @@ impl Probation {
     }
 }
 
-pub(super) fn reaches_all(spare: &Heartbeat, health: &ClusterHealth<'_>) -> bool {
+pub(super) fn reaches_all(
+    spare: &Heartbeat,
+    health: &ClusterHealth<'_>,
+    staying: &[Member],
+) -> bool {
     sample(health.members, &spare.member).all(|member| spare.report_on(member).is_some())
-        && health.members.iter().filter_map(|member| spare.report_on(member)).all(|report| {
+        && staying.iter().filter_map(|member| spare.report_on(member)).all(|report| {
             report.round_trip.is_some()
                 && !report.refused
                 && report.silence < TUNING.detection.broken_link / 2
