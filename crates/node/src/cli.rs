@@ -137,7 +137,8 @@ fn run<S: Subcommands>(
     if matches!(command, Command::Worker(_)) {
         crate::worker::mark_runtime_threads();
     }
-    crate::logging::start(application.clone(), arguments.log_json)?;
+    let may_fork = matches!(command, Command::Own(_));
+    crate::logging::start(application.clone(), arguments.log_json, may_fork)?;
     raise_open_file_limit();
     match &command {
         Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),

@@ -13,7 +13,7 @@ use epochwright_engine::{Application, Level};
 pub(crate) use output::flush;
 use tracing::field::{Field, Visit};
 use tracing::{Event, Subscriber};
-use tracing_subscriber::fmt::writer::MakeWriterExt;
+use tracing_subscriber::fmt::writer::{BoxMakeWriter, MakeWriterExt};
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer};
@@ -22,13 +22,22 @@ pub(crate) const FUNCTION_TARGET: &str = "function";
 /// The runtime's own reports, such as that of a panic, are written at once.
 const OWN_TARGETS: [&str; 2] = ["epochwright_node", "epochwright_python"];
 
-pub(crate) fn start(application: Arc<dyn Application>, as_json: bool) -> std::io::Result<()> {
+/// A process that `may_fork` writes its lines directly, since its child would have no thread for them.
+pub(crate) fn start(
+    application: Arc<dyn Application>,
+    as_json: bool,
+    may_fork: bool,
+) -> std::io::Result<()> {
     // Functions' lines have their own thread and limit, so they cannot crowd out the runtime's.
     let of_functions = std::io::stderr.with_filter(|line| line.target() == FUNCTION_TARGET);
+    let of_runtime = match may_fork {
+        true => BoxMakeWriter::new(std::io::stderr),
+        false => BoxMakeWriter::new(output::Output::start()?),
+    };
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter())
         .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(of_functions.or_else(output::Output::start()?))
+        .with_writer(of_functions.or_else(of_runtime))
         // Reporting a failed write, for example on a full disk, would panic.
         .log_internal_errors(false);
     let diversion = FunctionLines(application);
