@@ -28,6 +28,7 @@ The last megabytes of an upload lie in the sockets' buffers, where no step shows
 | **Look at which of the body's buffers the connection holds** | Chosen (`advance.rs`). It depends on how `hyper` queues buffers, so a test checks that on real sockets. |
 
 **Test.** `a_transfer_that_keeps_advancing_is_not_begun_again`, `an_upload_gets_time_to_leave_the_buffers_while_the_store_answers`, `a_connection_that_hangs_or_crawls_is_still_replaced` and `transfers_show_their_steps_before_they_end`.
+On real processes, a backup of 3 MB to an S3 that took 50 kB a second on each connection used to fail after five attempts. It now took 66 s, with three copies sent beside it in turn. Its restore took 62 s, with one download.
 
 **Cost.** If a store answers pings but takes no upload, a large one fails after up to 13 minutes, where it took one to three. A backup says so that much later.
 

@@ -48,3 +48,12 @@ Leaving the lost segment out of a backup was rejected: the restored cluster woul
 - A lost object of rows or sorted maps, indexes included, stops a recovery. Nothing else records which keys it had, so any older row of that partition could be stale, and a replay may need it.
   Serving only the rows that were written later would need an engine in which any read can fail. That was not tried. `lost_rows_that_no_worker_has_in_memory_cost_no_later_row` is expected to fail.
 - After such a loss of replies, every new ID that could be one of them gets `retry`. Nothing that survives tells the two apart, so running it could run a call twice.
+  `lost_replies_that_no_worker_has_in_memory_cost_no_new_id` is expected to fail.
+
+**Rebuilding a lost index** was worked out on paper, and not built. Its rows have all that it needs, but three things are missing:
+
+1. Nothing shows that only index entries were lost. They share a stack with timers, jobs and users' sorted maps, and a manifest has only each segment's size and count. Passing over such a segment would silently drop those. Index entries need a kind of their own, and stored ones a migration.
+2. Even then only a merged object would have nothing else. A checkpoint's object also has the rows, whose loss stops the recovery anyway.
+3. Only the loading worker learns of the loss. All workers must stop using the index in the same epoch, or a unique value could be granted twice. So the cut must record that, and a replay that runs an earlier epoch again cannot do without the entries.
+
+`indexes rebuild` would do the rest.
