@@ -66,6 +66,25 @@ Each row is one run on a shared machine with that S3 and the embedded log. The b
 
 At the end of the last run we killed all workers. Commits resumed 5.6 s after the store was well, and the sale's 3.3 million calls passed their check.
 
+### With 24 workers
+
+These three runs used a release build of faa61d04, 1,024 partitions, the replicated log, 5,000 calls a second and ten minutes of the fault. Then all workers were killed and wiped.
+The 35 processes shared seven cores with builds and other tests. **No run was clean,** and we had no quiet machine to show that only the load was to blame.
+
+| run | load average | evictions for the store, during the fault | as silent | longest pause | commits after the crash |
+|---|--:|--:|--:|--:|--:|
+| 1 | 90 to 220 | 0 | 1 | 9.5 s | 14 s |
+| 2 | 100 to 225 | 0 | 0 | 8.6 s | **none in 120 s** |
+| 3 | 190 to 1,740 | 0 | 1 before the fault | **77 s** | **53 s** |
+
+The first run's 3.25 million calls passed their check. In the others we also made the names of the probe and the large test slow, which led to [H92](bugs/H92.md).
+
+Two clusters with Ceph started on the same cores near the end of the second run. The restarted workers then needed 33 to 117 s to read the control log, against 7 s in the first run, and the log's term rose from 3 to 22.
+A slow store makes that read longer, since trims wait for checkpoints and listings. The workers had recovered after 143 s. The load had given up on 209,109 calls by then, and its check failed with seven more charges than tickets in its replies, and seven unexpected `sold` replies.
+That fits seven unanswered purchases that had committed, but we did not look them up.
+
+The third run met a machine that was almost out of memory, and has no verdict. After the crash its S3, a Python script, left requests unanswered, and the cluster [shrank to two workers](bugs/unexplained.md#later-attempts).
+
 ## What it costs, and what is left
 
 - A longer outage of the store puts more into the log and into the next recovery, and makes the next checkpoint larger. A part is still bounded only by its worker's limit on unsaved writes ([K43](bugs/K43.md)).

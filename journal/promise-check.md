@@ -570,3 +570,15 @@ In the pause of 44 s, Ceph's own log shows that its S3 gateway needed 33 s to st
 
 **What we would do differently.** One machine ran builds, test suites and fault checks at once, and most failures then cost time only to show that they came from the load.
 The load did find real races in tests, which are in [the entry on test time](test-time.md). And the whole sale came too late for fixes of what it found in the store.
+
+## New seeds of the simulator, at commit faa61d04
+
+We aimed at 20,000 seeds from 9,100,000 on. **11,300 ran** on a busy machine: 1,800 of `--mixed`, and 500 of each of the other 19 kinds. **Three failed,** each on a time limit. None gave a wrong answer.
+
+| seed | missed | cause |
+|---|---|---|
+| 9101295 `--stalls` | No checkpoint came for 30 s. | [H88](bugs/H88.md), which is fixed. |
+| 9103020 `--restores` | The last call was answered after 33 s. | [H91](bugs/H91.md), which is fixed. |
+| 9110657 `--actions` | The audit had not ended a minute after the faults. | [B39](bugs/B39.md), which is open. |
+
+The run was not repeated on the code with those fixes.

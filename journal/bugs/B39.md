@@ -2,17 +2,18 @@
 
 **Found** when the runs of `--indexes` and `--poison` got back the load that had been [made lighter](../promise-check.md) after a failure.
 
-**Seen.** Three seeds miss a time limit, although epochs never stop. None gives a wrong answer. The other seeds that we ran passed: 419 of `--indexes`, 1,800 of `--poison` and 1,499 of `--pieces`.
+**Seen.** Four seeds miss a time limit, although epochs never stop. None gives a wrong answer. The other seeds that we ran passed: 419 of `--indexes`, 1,800 of `--poison` and 1,499 of `--pieces`.
 
 | seed | its limit | effect |
 |---|---|---|
 | 188 `--indexes` | An epoch takes one record. | The cluster reads about five records a second, and clients repeat their calls faster than that. |
 | 101202 `--poison` | The same, and no epoch records its outputs, so input waits for a checkpoint after each. | A new call waits for over 30 s behind repeats. It passes or fails by chance. |
 | 4001381 `--pieces` | An epoch fetches one large value. | The audit reads hundreds, at about five epochs a second. It passed after unrelated changes of the engine. |
+| 9110657 `--actions` | An epoch takes one record, and a call may queue for 2 ms. | The audit sends every earlier call at once, and they are [shed again and again](B37.md). Answers keep coming, but take over 50 s. |
 
 **Cause.** The simulator sets those two limits to one byte, so that a few hundred calls reach them. A real worker's are at least hundreds of kilobytes, and no option lowers them.
 
 **Still open.** A floor under each limit would make these seeds pass. But it would change nothing in a real cluster, and the simulator would no longer reach those limits. So the seeds keep their load and their time, and fail.
 
-**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other two seeds have no such test, since any change of timing can decide them.
+**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other seeds have no such test, since any change of timing can decide them.
 The tests of single seeds of `--poison` record every epoch, as they did before.

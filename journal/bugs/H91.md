@@ -10,6 +10,6 @@ A real reader is much quicker than the simulator's. But a real round can have 64
 
 **Fix.** Once two rounds in a row have failed, worker 0 repeats only the oldest cut. The others follow when one is accepted.
 
-**Test.** The last part of the scenario `failed_appends`.
+**Test.** The last part of the scenario `failed_appends`. The seed is no test of it, since the fix changes the faults that it draws.
 
 **Cost.** After two failed rounds, later cuts are confirmed one round trip later. A change of the log's leader usually fails only one.

@@ -8,3 +8,4 @@ An independent check of the core had no time to follow these. We read the code, 
 | A worker that wakes from a pause logs that no worker could recover. | Probably real. Its audit can end before it has read the view that evicted it, and that view has cleaned its checkpoint away. It can stop no input, since it is no member. The false alarm remains. |
 | Input that kills a lone worker at once may be excused as an outage. | Ruled out. That excuse needs an eviction, and the loss of the only member leads to a bootstrap. |
 | A redo of 2 GB took 20 s on busy cores, so one of 5 GiB may miss the 30 s. | Not settled. We [measured](../partly-slow-store.md) six times that rate. A lower limit would stop a heavy load on a partly slow store again. |
+| A crash just after a takeover with `--accept-replay-through` needs the option again. | Probably real. The accepted state is in no log, so until the view's first checkpoint a new worker replays the same epochs. No call is taken before that checkpoint, so no new reply is at risk. |

@@ -1,6 +1,6 @@
 # Stalls that are not explained
 
-Each was seen in the runs that its account describes, and was not traced to a cause. None has a test that shows it at will. They were not run again for this list, so we do not know whether later fixes have ended any.
+Each was seen in the runs that its account describes, and was not traced to a cause. None has a test that shows it at will. Only [some were tried again](#later-attempts), so we do not know whether later fixes have ended the others.
 
 | bug | what was seen | accounts |
 |---|---|---|
@@ -11,3 +11,16 @@ Each was seen in the runs that its account describes, and was not traced to a ca
 | K65 | New clusters of 96 workers on Ceph took 45 s to start, or had not started after minutes. One shrank to 21 workers without a fault. | [The commit path](../commit-path.md#what-is-left), [real clusters](../real-swaps.md#left-over-from-separate-machines), [separate machines](../separate-machines.md#also-seen-and-not-traced) |
 | K66 | A growth from 64 to 96 workers had not finished after 70 s, and a healthy worker was evicted. | [The whole sale](../whole-sale.md#in-turns-with-cd38d0cb) |
 | K67 | Commits paused for 27 s after a lost zone, for 6.6 and 12.1 s on a flaky store, and for 4.4 s around a zone's cut. | [The lost zone](../commit-path.md#a-lost-zone), [H55](H55.md), [the cut](../standbys-first.md#why-a-returning-zone-paused-commits) |
+
+## Later attempts
+
+Each ran once on a release build of faa61d04, on a machine whose load average was mostly 100 to 250.
+
+| bug | run | result |
+|---|---|---|
+| K62 | `store-outage` with seed 7401, on four shared cores | **Reproduced and traced.** Commits resumed after 52 s. For 43 s of those, Ceph was starting: an OSD began to boot only after 32 s. The workers recovered 8 s after their view. No answer was wrong. U8's 42 s came from the same scenario. |
+| K62 | [Ten minutes of a partly slow store](../partly-slow-store.md#with-24-workers), then a crash of 24 workers | **Reproduced.** Recovery took 14, 53 and 143 s. In the worst run, most of that went to reading the control log while its starved replicas kept changing their leader. |
+| K63 | `chaos --seed 4401 --replicated`, on four shared cores | The 503 did not recur, and 5.6 million requests passed their check. **One wait took 47 s.** The recovery had ended after 3 s, but with one worker left, whose epochs took about a second. The others joined after 40 s. Commits never paused for over 18 s, so new calls were probably waiting behind old ones. |
+| K65 | The third run of the slow store, after its crash | **Something like it was seen.** With no fault in force, nine evictions for the store took the cluster from 24 workers to 2 in four minutes. The S3 was starved and failed requests. The logs do not say which evidence convicted each worker, so this is not traced. |
+
+Nothing was changed for these. K61's peak load, K64, K66, K67 and 96 workers on Ceph were not run again.
