@@ -6,8 +6,10 @@
 
 **Cause.** A report calls its continuation in the same transaction, so it got `retry`, and its action kept its slot of `concurrency`. When the lease ran out, an attempt whose result the runner still held counted as lost.
 
-**Fix.** A runner whose report gets `unavailable` sends it again without the continuation. That stores the outcome and frees the slot. A later claim calls the continuation, after 0.5 to 15 s.
+**Fix.** A runner whose report is refused for a topic sends it again without the continuation. That stores the outcome and frees the slot. A later claim calls the continuation, after 0.5 to 15 s.
+
+The first form did that after any `unavailable`. A review found that a call which is still running after 5 s gets that too, so a slow continuation was cancelled again and again.
 
 **Test.** `test_a_refused_topic_holds_up_no_other_timer_action_or_job` in `python/tests/test_blocked_topics.py`.
 
-**Cost.** A report that meets a recovery may get its continuation that much later. A report has one more optional member.
+**Cost.** A continuation may come that much after its topic is back. A report has one more optional member.

@@ -11,3 +11,7 @@ pub mod plain;
 pub mod tokens;
 
 pub use event::Event;
+
+/// The message by which a runner tells a blocked topic from other causes of `unavailable`.
+pub const TOPIC_BLOCKED: &str = "this call emits an event, and the log does not take that topic's events now, or too many \
+         topics are in use; send it again later, with the same ID";

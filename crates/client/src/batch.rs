@@ -33,8 +33,7 @@ impl PendingCall {
     }
 
     fn accepts(&self, reply: &Reply) -> bool {
-        let code = reply.error.as_ref().map(|it| &*it.code);
-        reply.outcome != Outcome::Retry || (code.is_some() && code == self.call.yields_to)
+        reply.outcome != Outcome::Retry || reply.error.as_ref().is_some_and(self.call.yields_to)
     }
 
     fn finish(self, reply: Reply) {

@@ -19,8 +19,8 @@ pub struct Call {
     rest: Vec<u8>,
     pub(crate) traceparent: Option<String>,
     pub(crate) is_read: bool,
-    /// A `retry` with this code is its reply.
-    pub(crate) yields_to: Option<&'static str>,
+    /// Whether a `retry` is its reply.
+    pub(crate) yields_to: fn(&Problem) -> bool,
 }
 
 #[derive(Serialize)]
@@ -60,7 +60,7 @@ impl Call {
             id: random_id(),
             rest: rest.into_bytes(),
             traceparent: None,
-            yields_to: None,
+            yields_to: |_| false,
             is_read: false,
         })
     }
@@ -82,14 +82,14 @@ impl Call {
     /// reply. As after any `retry`, the call may still take effect.
     #[must_use]
     pub fn unless_overloaded(self) -> Self {
-        Self { yields_to: Some("overloaded"), ..self }
+        Self { yields_to: |it| it.code == "overloaded", ..self }
     }
 
-    /// The same for `unavailable`. Runners use it.
+    /// The same for a blocked topic. Runners use it.
     #[doc(hidden)]
     #[must_use]
-    pub fn unless_unavailable(self) -> Self {
-        Self { yields_to: Some("unavailable"), ..self }
+    pub fn unless_topic_blocked(self) -> Self {
+        Self { yields_to: |it| it.message == epochwright_api::TOPIC_BLOCKED, ..self }
     }
 
     /// Makes the call's ID expire after `lifetime`, by this machine's clock. After that
@@ -168,4 +168,13 @@ fn a_null_that_stands_for_two_values_is_refused() {
     assert!(is_refused(f64::NAN));
     assert!(!is_refused(None::<u8>) && !is_refused(Some([None::<u8>])));
     assert!(!is_refused(json!(Some(None::<u8>))));
+}
+
+#[test]
+fn a_runners_call_that_is_only_slow_is_not_given_up() {
+    let call = Call::new("queue", "a", "report", &()).unwrap().unless_topic_blocked();
+    let yields = |message: &str| {
+        (call.yields_to)(&Problem { code: "unavailable".into(), message: message.into() })
+    };
+    assert_eq!([epochwright_api::TOPIC_BLOCKED, "no answer in time"].map(yields), [true, false]);
 }

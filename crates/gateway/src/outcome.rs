@@ -120,12 +120,8 @@ impl Refusal {
         "workers keep failing, and this request is held back in case it is the cause; send it \
          again later, with the same ID",
     );
-    const TOPIC_BLOCKED: Self = Self::fixed(
-        StatusCode::SERVICE_UNAVAILABLE,
-        "unavailable",
-        "this call emits an event, and the log does not take that topic's events now, or too many \
-         topics are in use; send it again later, with the same ID",
-    );
+    const TOPIC_BLOCKED: Self =
+        Self::fixed(StatusCode::SERVICE_UNAVAILABLE, "unavailable", epochwright_api::TOPIC_BLOCKED);
     const TIME_STANDS_STILL: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",

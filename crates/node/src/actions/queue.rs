@@ -179,7 +179,7 @@ impl Queue {
         loop {
             let id = &report.id;
             let continues = report.aborted.is_none() && !report.continues_later;
-            let prepare = if continues { Call::unless_unavailable } else { identity };
+            let prepare = if continues { Call::unless_topic_blocked } else { identity };
             match self.call("report", &report, prepare).await {
                 Ok(Reported::Stuck) => {
                     return tracing::warn!("{name} {id} is stuck; see `actions list --stuck`");
@@ -189,7 +189,11 @@ impl Queue {
                     metrics.continuation_aborted(name);
                     report.aborted = Some(Problem::new(&abort.code, &abort.message));
                 }
-                Err(Error::Unknown { .. }) if continues => report.continues_later = true,
+                Err(Error::Unknown { cause, .. })
+                    if continues && cause.ends_with(epochwright_api::TOPIC_BLOCKED) =>
+                {
+                    report.continues_later = true
+                }
                 Err(error @ Error::Unknown { .. }) => {
                     metrics.warn(format_args!("cannot report on {name} {id} yet: {error}"));
                     sleep(TUNING.actions.error_pause).await;
