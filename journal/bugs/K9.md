@@ -19,6 +19,7 @@ The file `7,ada,5` after the file `007,ada,5` is either a second payment or the 
 Own IDs are now noted like the others (`own_ids.rs`). One that leaves the file before it has run is used up, so that a run which is still sending cannot commit it beside its new form. If it returns, it is sent as `2id:…` in place of `id:…`. Otherwise a refused row that was left out for one run could never run.
 
 **Test.** `no_row_starts_while_a_committed_id_is_missing` and `an_id_that_has_not_run_may_leave_the_file_and_return`. They replace the part of `a_row_that_could_mean_two_things_is_refused` that tested the comparison.
+A review found that a committed row counted as missing if another of its cells had become malformed, as `1,000` is. Its ID now counts: `a_malformed_row_that_keeps_its_id_is_not_missing`.
 
 **Cost.** Files that share a name need `--partial`. Each own ID is stored once more, in the notes.
 

@@ -191,6 +191,12 @@ impl Table {
         self.rows.next()
     }
 
+    /// What is in the row's column of IDs, unless its cells may be in the wrong columns.
+    pub(super) fn own_id(&self, row: &Row, mapping: &Mapping) -> Option<String> {
+        let cell = row.cells.get(self.id?).filter(|_| self.flaw(row, mapping).is_none())?;
+        String::from_utf8(cell.into()).ok()
+    }
+
     pub(super) fn draft(&self, row: &Row, mapping: &Mapping) -> Result<Draft, Problem> {
         let flaw = self.flaw(row, mapping).map(bad_record);
         match self.draft_of(&row.cells, mapping) {

@@ -356,3 +356,16 @@ fn an_id_that_has_not_run_may_leave_the_file_and_return() {
         assert_eq!(balance(&client, "ada"), 15);
     }
 }
+
+#[test]
+fn a_malformed_row_that_keeps_its_id_is_not_missing() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    for (file, rows) in [
+        ("a.csv", "ref,key,amount\n1,ada,1000\n"),
+        ("a.csv", "ref,key,amount\n1,ada,\"1,000\"\nb,ada,5\n"),
+        ("a.ndjson", "{\"ref\":1}\n{\"ref\":\"b\"}\n{\"ref\":\"c\",\"key\":\"ada\",\"amount\":2}"),
+    ] {
+        import(dir.path(), file, rows.as_bytes(), &format!("{DEPOSITS} a --id ref"));
+    }
+    assert_eq!(balance(&Client::of(&cluster, 0), "ada"), 1007);
+}

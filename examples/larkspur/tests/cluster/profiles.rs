@@ -153,7 +153,7 @@ fn rewriting_never_takes_the_store_past_its_limit() {
     let cluster = Cluster::start_with(*LARKSPUR, dir.path(), &options, &limit).unwrap();
     let (mut wallets, mut most) = (Wallets { seeds: BTreeMap::new(), calls: 0 }, 0);
     thread::scope(|scope| {
-        let writing = scope.spawn(|| (0..4).for_each(|round| wallets.write(&cluster, 1, round)));
+        let writing = scope.spawn(|| (0..6).for_each(|round| wallets.write(&cluster, 1, round)));
         while !writing.is_finished() {
             most = most.max(objects(&cluster, "").values().sum::<u64>() >> 20);
             thread::sleep(Duration::from_millis(20));

@@ -157,6 +157,11 @@ fn with_credentials_the_bundled_store_shuts_strangers_out() {
     let secured = [&open[..], &["--credentials", folder]].concat();
     let (_dir, mut cluster) = start(&secured);
     let dir = cluster.dir().display().to_string();
+    // The workers must stop short of the end of the reserve, which is at nine tenths of an OSD's file.
+    let file_mib = fs::metadata(format!("{dir}/store-0/data/block")).unwrap().len() >> 20;
+    let mut words = cluster.manifest().process("worker-0").unwrap().command.iter();
+    let limit = words.find_map(|word| word.strip_prefix("--store-limit=")?.parse().ok()).unwrap();
+    assert!((file_mib * 8 / 10..file_mib * 9 / 10).contains(&limit), "{limit} of {file_mib} MiB");
     let published = "aws_access_key_id = epochwright\naws_secret_access_key = not-a-secret";
     fs::write(keys.path().join("store.credentials"), published).unwrap();
     for (round, options) in [&secured[..], &open, &secured].into_iter().enumerate() {

@@ -61,10 +61,11 @@ pub(super) struct OwnIds {
 }
 
 impl OwnIds {
-    /// A file that `is_partial` need not have the earlier rows.
+    /// A file that `is_partial` need not have the earlier rows. A `malformed` row is not sent, but has not left the file.
     pub(super) async fn compare(
         history: &History,
         texts: Vec<String>,
+        malformed: &HashSet<String>,
         is_partial: bool,
     ) -> anyhow::Result<Self> {
         let withdrawn =
@@ -72,8 +73,12 @@ impl OwnIds {
         let have_run = history.use_up(withdrawn()).await?;
         let used_up = UsedUp(withdrawn().filter(|it| !have_run.contains(it)).cloned().collect());
         let present = HashSet::<OwnId>::from_iter(texts.into_iter().map(|it| used_up.id_of(&it)));
-        let is_absent =
-            |id: &&OwnId| !is_partial && !present.contains(id) && !used_up.0.contains(id);
+        let is_absent = |id: &&OwnId| {
+            !is_partial
+                && !present.contains(id)
+                && !malformed.contains(&id.text)
+                && !used_up.0.contains(id)
+        };
         let absent = || history.own.keys().filter(is_absent);
         let used = history.used(absent()).await?;
         let unused = absent().filter(|it| !used.contains(it));

@@ -63,10 +63,10 @@ impl Plan {
         source: &Source,
         is_partial: bool,
     ) -> anyhow::Result<Option<Self>> {
-        let (mut rows, own_ids) = entries(source)?;
+        let (mut rows, own_ids, malformed) = entries(source)?;
         ensure!(!is_partial || rows.is_empty(), "with --partial, every row needs an ID; give --id");
         let has_own_ids = !own_ids.is_empty();
-        let own = OwnIds::compare(history, own_ids, is_partial).await?;
+        let own = OwnIds::compare(history, own_ids, &malformed, is_partial).await?;
         let absent = number_from_notes(history, &mut rows).await?;
         let withdrawn = history.noted.iter().filter(|(_, spelling)| spelling.is_none());
         let mut unclaimed = history.use_up(withdrawn.map(|(id, _)| *id)).await?;
@@ -145,17 +145,19 @@ fn lacks(which: &str, advice: &str) -> String {
     )
 }
 
-/// Also returns the IDs of the rows that have their own.
-fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, Vec<String>)> {
+/// Also returns the IDs of the rows that have their own, and apart from those, the IDs of malformed rows.
+fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, Vec<String>, HashSet<String>)> {
     let (mut rows, mut entries, mut own_ids) = (source.rows()?, Vec::new(), Vec::new());
-    while let Some(draft) = rows.next_draft()? {
+    let mut malformed = HashSet::new();
+    while let Some(row) = rows.next_draft_or_id()? {
+        let Ok(draft) = row.map_err(|id| malformed.extend(id)) else { continue };
         if draft.id.is_none() {
             let (hash, spelling) = (row_id::hash(&draft), row_id::spelling(&draft));
             entries.push(Entry { hash, spelling, may_start: draft.flaw.is_none(), number: None });
         }
         own_ids.extend(draft.id);
     }
-    Ok((entries, own_ids))
+    Ok((entries, own_ids, malformed))
 }
 
 /// Returns the IDs that were given to rows which the file no longer has.

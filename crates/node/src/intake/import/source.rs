@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use csv::ByteRecord;
 use epochwright_client::Problem;
+use serde_json::Value;
 
 use crate::intake::table::Table;
 use crate::intake::{Draft, Mapping};
@@ -85,6 +86,27 @@ impl Rows<'_> {
                 }
             },
         }
+    }
+
+    /// A malformed row gives only its own ID, if that can be read.
+    pub(super) fn next_draft_or_id(
+        &mut self,
+    ) -> anyhow::Result<Option<Result<Draft, Option<String>>>> {
+        let member = match self {
+            Self::Csv(table, mapping) => {
+                let Some(row) = table.next_row()? else { return Ok(None) };
+                return Ok(Some(
+                    table.draft(&row, mapping).map_err(|_| table.own_id(&row, mapping)),
+                ));
+            }
+            Self::Ndjson { mapping: Mapping { function: None, .. }, .. } => Some("id".to_owned()),
+            Self::Ndjson { mapping, .. } => mapping.id.clone(),
+        };
+        let id_in = |line: &[u8]| match serde_json::from_slice::<Value>(line).ok()?.get(member?)? {
+            Value::String(text) => Some(text.clone()),
+            other => other.as_number().map(ToString::to_string),
+        };
+        Ok(self.next()?.map(|((_, line), draft)| draft.map_err(|_| id_in(line.as_slice()))))
     }
 
     /// Passes over malformed rows.
