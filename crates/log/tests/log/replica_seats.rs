@@ -168,8 +168,8 @@ async fn a_replaced_replica_stays_out_however_long_its_replacement_is_away() {
     assert_sold(&replicas, offset).await;
 }
 
-#[tokio::test]
-async fn an_address_that_a_peer_named_too_early_is_not_taken_for_a_former_one() {
+/// Replaces replica 0 with one whose command line has the returned address for replica 1.
+async fn name_an_address_too_early() -> (Replicas, String) {
     let (mut replicas, planned) = (Replicas::start().await, free_address());
     replicas.lose_disk(0).await;
     let holder = std::mem::replace(&mut replicas.addresses[1], planned.clone());
@@ -177,6 +177,32 @@ async fn an_address_that_a_peer_named_too_early_is_not_taken_for_a_former_one() 
     replicas.run(0);
     replicas.addresses[1] = holder;
     replicas.await_health().await;
+    (replicas, planned)
+}
+
+/// A known issue: see journal/bugs/H66.md.
+#[tokio::test]
+#[should_panic(expected = "it was refused")]
+async fn an_address_that_was_named_too_early_under_an_earlier_release_gets_its_seat() {
+    let (mut replicas, planned) = name_an_address_too_early().await;
+    replicas.kill(0).await;
+    fs::remove_file(replicas.folder(0).join("former-addresses")).unwrap();
+    replicas.run(0);
+    replicas.await_health().await;
+    replicas.lose_disk(1).await;
+    let holder = std::mem::replace(&mut replicas.addresses[1], planned);
+    replicas.run(1);
+    if timeout(Duration::from_secs(5), replicas.await_health()).await.is_err() {
+        replicas.kill(1).await;
+        replicas.run_with(1, &["--replaces", &holder]);
+        replicas.await_health().await;
+        panic!("it was refused until it had --replaces");
+    }
+}
+
+#[tokio::test]
+async fn an_address_that_a_peer_named_too_early_is_not_taken_for_a_former_one() {
+    let (mut replicas, planned) = name_an_address_too_early().await;
     replicas.lose_disk(1).await;
     replicas.addresses[1] = planned;
     replicas.run(1);
