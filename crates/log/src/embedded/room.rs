@@ -25,12 +25,14 @@ use crate::{LogError, MAX_RECORD_BYTES, Rank, Space};
 pub(super) struct Room {
     pub(super) free: u64,
     reserve: u64,
+    /// The part of it by which calls and epochs are limited. It stops them only if a checkpoint would help.
+    stream_reserve: u64,
     /// How much more may be appended before the next look. Copies may take the rest meanwhile.
     budget: u64,
 }
 
 impl Room {
-    const UNKNOWN: Room = Room { free: u64::MAX, reserve: 0, budget: u64::MAX };
+    const UNKNOWN: Room = Room { free: u64::MAX, reserve: 0, stream_reserve: 0, budget: u64::MAX };
 
     pub(super) async fn of(folder: &Arc<Folder>) -> Room {
         let folder = folder.clone();
@@ -44,8 +46,11 @@ impl Room {
             let free = disk.blocks_available().saturating_mul(disk.fragment_size());
             // What others have taken of the disk is not the log's to reserve.
             let most = 2 * TUNING.replica.reserve_bytes;
-            let size = free + bytes_in(folder.root(), most.saturating_sub(free));
-            let room = Room { free, reserve: size.min(most) / 2, ..Room::UNKNOWN };
+            let (enough, topics) = (most.saturating_sub(free), folder.topics());
+            let trimmed = free + bytes_in(folder.root(), &topics, enough);
+            let reserve = (trimmed + bytes_in(&topics, &topics, enough)).min(most) / 2;
+            let stream_reserve = reserve.min(trimmed / 4 * 3);
+            let room = Room { free, reserve, stream_reserve, ..Room::UNKNOWN };
             if room.is_short() { Room { budget: room.reserve / 8, ..room } } else { room }
         })
     }
@@ -85,19 +90,19 @@ impl Room {
     /// What a record of this rank must leave free.
     fn floor(self, rank: Rank) -> u64 {
         let sixteenths = match rank {
-            Rank::Events => 16,
+            Rank::Events => return self.reserve,
             Rank::Input => 10,
             Rank::Work => 8,
             Rank::Essential => 0,
         };
-        self.reserve / 16 * sixteenths
+        self.stream_reserve / 16 * sixteenths
     }
 
     /// It is short a little before input is refused, since a refusal leaves the record's size free.
     pub(super) fn space(self) -> Space {
-        if self.free < self.floor(Rank::Work) - self.reserve / 16 {
+        if self.free < self.floor(Rank::Work) - self.stream_reserve / 16 {
             Space::Spent
-        } else if self.free < self.floor(Rank::Input) + self.reserve / 32 {
+        } else if self.free < self.floor(Rank::Input) + self.stream_reserve / 32 {
             Space::Short
         } else {
             Space::Enough
@@ -105,14 +110,15 @@ impl Room {
     }
 }
 
-/// The size of the files under `folder`. It stops counting at `enough`.
-fn bytes_in(folder: &Path, enough: u64) -> u64 {
+/// The size of the files under `folder`, but for those under `except`. It stops counting at `enough`.
+fn bytes_in(folder: &Path, except: &Path, enough: u64) -> u64 {
     let (mut entries, mut sum) = (fs::read_dir(folder).into_iter().flatten().flatten(), 0);
     while sum < enough
         && let Some(entry) = entries.next()
     {
         sum += entry.metadata().map_or(0, |it| match it.is_dir() {
-            true => bytes_in(&entry.path(), enough - sum),
+            true if entry.path() == except => 0,
+            true => bytes_in(&entry.path(), except, enough - sum),
             false => it.len(),
         });
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_log::{Log, LogAddress, Stream, connect};
+use epochwright_log::{Log, LogAddress, Space, Stream, connect};
 use tempfile::{TempDir, tempdir};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
@@ -171,4 +171,18 @@ async fn a_lone_log_keeps_the_room_that_a_checkpoint_needs() {
     let mut machine = Machine::new();
     machine.set("small-disk", true);
     crate::replica_room::each_rank_leaves_room_for_the_next(&*machine.restart("1day").await).await;
+}
+
+#[tokio::test]
+async fn calls_are_not_refused_for_space_that_no_checkpoint_would_free() {
+    let mut machine = Machine::new();
+    let topics = machine.restart("1day").await.topics();
+    for number in 0..8 {
+        publish(&*topics, "a", &[message(number, 7 << 20)]).await;
+    }
+    machine.set("small-disk", true);
+    let log = machine.restart("1day").await;
+    assert!(log.topics().publish("a", &[message(8, 1)]).await.is_err());
+    crate::replica_room::await_space(&*log, Space::Enough).await;
+    eventually("a call", async || log.append(Stream::Shard(0), numbered(0)).await.is_ok()).await;
 }

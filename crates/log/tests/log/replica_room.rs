@@ -99,7 +99,7 @@ async fn a_journal_with_more_events_than_there_is_room_to_copy_is_freed() {
     trim_and_go_on(&replicas).await;
 }
 
-async fn await_space(log: &dyn Log, wanted: Space) {
+pub(crate) async fn await_space(log: &dyn Log, wanted: Space) {
     let mut reports = log.watch_space();
     eventually(&format!("{wanted:?}"), async || reports.next().await == Some(wanted)).await;
 }
