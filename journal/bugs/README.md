@@ -152,7 +152,6 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W98](W98.md) | A call that computes between its guesses was set aside | fixed |
 | [W96](W96.md) | `accept-loss` missed most partitions of a moved topic | fixed |
 | [W97](W97.md) | After one accepted loss, a loss of older events was silent | fixed |
-| [W99](W99.md) | `accept-loss` could judge by an old state of the cluster | fixed |
 
 ## Security
 

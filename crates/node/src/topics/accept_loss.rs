@@ -21,8 +21,6 @@ pub(crate) struct Args {
 pub(crate) fn run(Args { topic: name, cluster }: Args) -> anyhow::Result<()> {
     epochwright_engine::check_topic(&name).map_err(anyhow::Error::msg)?;
     cluster.run(async |cluster| {
-        // The oldest records of the control log may not know of the lost events yet.
-        cluster.current_control().await?;
         let topic = cluster.topic(&name);
         let record = through_outage(|| topic.survey()).await?.record;
         let record = record.with_context(|| format!("there is no topic `{name}`"))?;

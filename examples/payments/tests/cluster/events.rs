@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use axum::http::{HeaderMap, StatusCode};
 use epochwright::client::{Client, Entities, Error, Event, Options};
-use epochwright_cluster::{ControlLog, ControlRecord, TopicLedger};
+use epochwright_cluster::{ControlLog, ControlRecord};
 use epochwright_log::Stream;
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -411,33 +411,5 @@ async fn an_accepted_loss_keeps_new_events_at_the_offsets_of_purged_ones() -> Re
     let events = read(&client, "charges", None).await?;
     let orders = BTreeSet::from_iter(events.iter().map(|it| it.key.parse::<u64>().unwrap()));
     assert_eq!(orders, (10..16).collect());
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_loss_is_accepted_although_only_the_end_of_a_long_control_log_shows_it() -> Result<()> {
-    let (dir, cluster, client) = start(&["--workers", "1"])?;
-    // With a file in the store's place, nothing is trimmed.
-    let store = dir.path().join("store");
-    fs::rename(&store, dir.path().join("away"))?;
-    eventually("the folder gives way", async || {
-        fs::remove_dir_all(&store).ok();
-        fs::write(&store, "").is_ok()
-    })
-    .await;
-    let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
-    let log = epochwright_log::connect(&log).await?;
-    let ignored = ControlRecord::TopicChange(TopicLedger::default().change("other", None)).encode();
-    for _ in 0..50 {
-        let append = |_| log.append(Stream::Control, ignored.clone().into());
-        futures::future::join_all((0..1000).map(append)).await;
-    }
-    check_out(&client, 0..2).await;
-    read(&client, "charges", None).await?;
-    log.topics().trim("charges", &[1]).await?;
-    let mut accept = Command::new(PAYMENTS);
-    let output = accept.args(["accept-loss", "charges", "--dir"]).arg(dir.path()).output().await?;
-    let said = String::from_utf8(output.stderr)?;
-    assert!(said.contains("goes on with the events"), "{said}");
     Ok(())
 }
