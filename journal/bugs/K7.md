@@ -10,7 +10,6 @@
 The record gets a note of its age at once, since another topic could otherwise take its place in a full ledger.
 
 **Test.** `events_that_are_deleted_as_soon_as_their_topic_exists_count_as_lost` and `a_topic_has_its_record_before_its_first_event`.
-The second replaces a gateway's test that was expected to fail. That one scripted events without a record, which no worker makes any more.
 
 **A nearly current copy** of a topic also escaped, if no cut had reported what it lacked. Another worker's append then landed on the lost offsets, and both reported the same end.
 Workers now also report how many events they have appended. Worker 0 adds those up since the topic was last at rest, and reports a loss if it has grown by less (`crates/cluster/src/worker/epoch/event_tally.rs`).
@@ -18,5 +17,5 @@ Each append's own offsets would show it sooner, but Kafka mixes the records of s
 
 **Cost.** A topic's first events wait for a cut, for up to 0.4 s in an idle cluster.
 
-**Limits.** While 4,096 other topics have events, a new one gets no record, and is published to without one.
+**Still open.** While 4,096 other topics have events, a new one gets no record, and is published to without one: `a_loss_before_a_topics_first_record_is_an_error` is expected to fail. Waiting for a place would stop its emitters for up to a day.
 The sum misses a loss if at least as many repeats were appended since the topic was at rest. The embedded log's note of each topic's end still shows that one, unless it was put back too.

@@ -321,7 +321,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K1 to K4](K1.md) | Disks that go back without a trace | partly fixed |
 | [K5](K5.md) | The scrub lost its place, and left parity out | partly fixed |
 | [K6](K6.md) | Nothing read a follower's older files | fixed |
-| [K7](K7.md) | Events that were lost at a topic's start counted as dropped | fixed |
+| [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | fixed |
 | [K10](K10.md) | `import` left out rows and succeeded | fixed |

@@ -216,6 +216,7 @@ fn with_credentials_the_bundled_kafka_shuts_strangers_out_and_can_be_left() {
         let first: SocketAddr = peer.parse().unwrap();
         let answers = Vec::from_iter((first.port()..).zip(questions).map(|(port, question)| {
             let mut link = TcpStream::connect((first.ip(), port)).unwrap();
+            link.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
             link.write_all(question).and_then(|()| link.read_exact(&mut [0])).is_ok()
         }));
         assert_eq!(answers, [false; 3], "{peer} has answered a stranger");

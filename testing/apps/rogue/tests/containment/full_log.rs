@@ -1,30 +1,66 @@
 //! Timers fill a log of 64 MiB while the store is away. See journal/bugs/K28.md.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+use std::path::Path;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use epochwright_infra::Lease;
 use serde_json::json;
 
 use crate::outputs::fickle;
 use crate::rig::{Rig, Started, eventually};
 
-/// Restarts the log on a disk of that size, which also holds the other files of its folder.
-fn on_a_small_disk(rig: &Rig) -> Started {
+/// Starts the rig's nodes anew, on a new log whose servers each have a disk of that size.
+fn on_small_disks(rig: &Rig, ports: Range<u16>) -> Vec<Started> {
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "../../../crates/log/tests/log/bad_machine.c", "-o"]);
     assert!(compiler.arg(rig.path("faults.so")).status().unwrap().success());
-    rig.cluster.kill("log-0").unwrap();
-    fs::write(rig.path("log-0/small-disk"), "").unwrap();
-    let mut log = rig.command("log-0");
-    Started::by(log.env("LD_PRELOAD", rig.path("faults.so")).env("FAULTS", rig.path("log-0")))
+    let processes = &rig.cluster.manifest().processes;
+    processes.iter().for_each(|it| rig.cluster.kill(&it.name).unwrap());
+    fs::rename(rig.path("store"), rig.path("first-store")).unwrap();
+
+    let addresses = Vec::from_iter(ports.map(|port| format!("127.0.0.1:{port}")));
+    let mut nodes = Vec::from_iter(addresses.iter().enumerate().map(|(number, address)| {
+        let disk = rig.path(&format!("disk-{number}"));
+        fs::create_dir(&disk).and_then(|()| fs::write(disk.join("small-disk"), "")).unwrap();
+        let mut log = Command::new(env!("CARGO_BIN_EXE_rogue"));
+        log.args(["log", "--listen", address, "--dir"]).arg(disk.join("log"));
+        log.args((addresses.len() > 1).then(|| format!("--replicas={}", addresses.join(","))));
+        Started::by(log.env("LD_PRELOAD", rig.path("faults.so")).env("FAULTS", disk))
+    }));
+    let new = format!("embedded://{}", addresses.join(","));
+    for (process, old) in processes.iter().filter_map(|it| Some((it, it.option("--log").ok()?))) {
+        let mut words = process.command.iter().map(|word| word.replace(old, &new));
+        nodes.push(Started::by(Command::new(words.next().unwrap()).args(words)));
+    }
+    nodes
+}
+
+/// This stands for the idle cuts of a long outage. A replica may still be freeing what was trimmed before it.
+fn leave_13_mib(log: &Path) {
+    let usage = String::from_utf8(Command::new("du").arg("-sb").arg(log).output().unwrap().stdout);
+    let used: usize = usage.unwrap().split('\t').next().unwrap().parse().unwrap();
+    let mut ballast = File::options().create(true).append(true).open(log.join("ballast")).unwrap();
+    ballast.write_all(&vec![0; (51_usize << 20).saturating_sub(used)]).unwrap();
 }
 
 #[test]
 fn a_cluster_stops_before_it_has_filled_its_log_and_goes_on_when_the_store_is_back() {
-    let rig = Rig::start(2);
-    let _log = on_a_small_disk(&rig);
+    outlast_an_outage(3);
+}
+
+#[test]
+fn so_does_one_with_a_lone_log() {
+    outlast_an_outage(1);
+}
+
+fn outlast_an_outage(servers: u16) {
+    let (rig, ports) = (Rig::start(2), Lease::acquire().unwrap());
+    let _nodes = on_small_disks(&rig, ports.first..ports.first + servers);
     rig.await_checkpoint();
     fs::rename(rig.path("store"), rig.path("away")).unwrap();
     eventually("the folder to give way", || {
@@ -36,10 +72,9 @@ fn a_cluster_stops_before_it_has_filled_its_log_and_goes_on_when_the_store_is_ba
     let has_said = |words| rig.log("worker-0").contains(words).then_some(());
     eventually("timers to stop", || has_said("no calls or timers start"));
 
-    // This stands for the idle cuts of a long outage.
-    fs::write(rig.path("log-0/ballast"), vec![0; 8 << 20]).unwrap();
     let epoch = || rig.client.status()?["epoch"].as_u64();
     eventually("epochs to stop", || {
+        (0..servers).for_each(|number| leave_13_mib(&rig.path(&format!("disk-{number}/log"))));
         let before = epoch()?;
         sleep(Duration::from_secs(3));
         (epoch()? == before).then_some(())
