@@ -81,7 +81,7 @@ The first run's 3.25 million calls passed their check. In the others we also mad
 
 Two clusters with Ceph started on the same cores near the end of the second run. The restarted workers then needed 33 to 117 s to read the control log, against 7 s in the first run, and the log's term rose from 3 to 22.
 A slow store makes that read longer, since trims wait for checkpoints and listings. The workers had recovered after 143 s. The load had given up on 209,109 calls by then, and its check failed with seven more charges than tickets in its replies, and seven unexpected `sold` replies.
-That fits seven unanswered purchases that had committed, but we did not look them up.
+That fits seven unanswered purchases that had committed, but that cluster was gone before we could look them up. So we made a load give up on three workers, and got the same two complaints for one seat. A lookup found its buyer, committed three epochs earlier.
 
 The third run met a machine that was almost out of memory, and has no verdict. After the crash its S3, a Python script, left requests unanswered, and the cluster [shrank to two workers](bugs/unexplained.md#later-attempts).
 

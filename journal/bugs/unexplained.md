@@ -24,3 +24,7 @@ Each ran once on a release build of faa61d04, on a machine whose load average wa
 | K65 | The third run of the slow store, after its crash | **Something like it was seen.** With no fault in force, nine evictions for the store took the cluster from 24 workers to 2 in four minutes. The S3 was starved and failed requests. The logs do not say which evidence convicted each worker, so this is not traced. |
 
 Nothing was changed for these. K61's peak load, K64, K66, K67 and 96 workers on Ceph were not run again.
+
+One of the slow-store runs also [failed its load's check](../partly-slow-store.md#with-24-workers) for seven seats. A small run showed that purchases which commit unanswered cause just that. The seven themselves were not looked up.
+
+**Still open.** K61 to K67. None has a test that is expected to fail, since we have seen them only on starved machines, and not at will.
