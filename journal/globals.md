@@ -47,9 +47,11 @@ A list says which packages keep no state.
 | rule | flaw | now |
 |---|---|---|
 | Filling in was undone, and any other change aborted, so that a global counter would not number all orders alike. | The line was arbitrary. A cache that counts its size, or a flag that goes from 0 to 1, aborted every call, while a new entry vanished in silence. | One rule for all changes. |
-| A callee found the modules as loaded too, so that placement could not matter. | A loop over 1,000 entities filled a table 1,000 times. Only a program that passes values in globals can tell the difference. | A run is undone once, at its end. |
-| Only the names in the entity's function counted. | A set-up behind `eval`, `getattr` or an argument's `__post_init__` was undone in part, and equal calls committed 119 and then 100. | Reflection reaches all that the modules hold. Every helper that uses a changed variable counts too, however it came to run. |
+| Only the names in the entity's function counted. | A set-up behind `eval`, `getattr` or an argument's `__post_init__` was undone in part, and equal calls committed 119 and then 100. | Reflection reaches all that the modules hold. Code that uses a changed variable counts too, if it may run without being named. At first an action's helper did, and a `getattr` with a constant name, which let aborted changes stay. |
 | `modules` and `configure` named a library's state on any object, and so did all of `csv` or `io`. | A field called `modules` let an aborted change stay. | Those names count only beside their modules'. Of such a package, only an instance that a module holds counts. |
+
+We also let a callee share its caller's changes, so that a loop over 1,000 entities would not fill a table 1,000 times. We guessed that only a program which passes values in globals could tell.
+That was wrong, and we took it back. A callee's `functools` caches start afresh, so it ran a cached set-up again on the filled table, and credited 138 for 119. Sharing those too would give it [stale balances](bugs/W46.md), and what it sees would still depend on placement.
 
 **A table that is filled on first use is still filled in each call.** We looked for a way to keep it, and built none, since each lets a call see what an aborted one did:
 
@@ -81,5 +83,5 @@ Seconds for 10,000 calls from one Python client, in a debug build on a busy mach
 
 - **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile.
 - **A thread** of the application owns whatever changes between two functions, and that is no longer watched. A change during a function may be the thread's too.
-  At first a change aborted unless a thread might have run, and the scheduler so decided whether a call committed. Beside a thread, a change is now undone only if its run has never waited.
+  At first a change aborted unless a thread might have run, and the scheduler so decided whether a call committed. Beside a thread, a change is now undone only if its function has never waited.
 - **The test kit** undoes changes in only one of its two other processes. Tests use globals for mocks and spies, so their own process is left alone. An outcome that depends on a change then differs between the two, and fails the test.

@@ -6,8 +6,8 @@
 
 **Cause.** All runs share one interpreter, and a transaction knew only of fields.
 
-**Fix.** Every call finds the application's modules as they were loaded. A worker [compares their objects and undoes what differs](../globals.md).
-A change lasts until the run's outermost function returns. Only drawing from a shared iterator or `Random` aborts. A gateway's checks of arguments are undone in the same way.
+**Fix.** Every function finds the application's modules as they were loaded. A worker [compares their objects and undoes what differs](../globals.md).
+A change lasts until its function returns. Only drawing from a shared iterator or `Random` aborts. A gateway's checks of arguments are undone in the same way.
 Earlier attempts gave wrong answers and failed correct programs, and that page says why.
 
 **Test.** `python/tests/test_module_state.py`, and `test_each_call_has_its_own_default`.

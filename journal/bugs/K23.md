@@ -38,5 +38,8 @@ A review found four things that tokens still shared.
 
 - Request IDs are one namespace, so that a call which is retried with a new token runs once. A token without `--id-prefix` can therefore use an ID that it knows or guesses another will use.
   The cluster cannot tell that from a retry under a new token, and a namespace for each token would run such a retry twice. `test_a_token_cannot_use_up_anothers_id` is expected to fail.
+
+**Limits.**
+
 - An epoch is as long as its slowest run, for all tokens ([K42](K42.md)). Timers and jobs count as no token's.
 - A response that a proxy leaves unread for 30 s still closes the proxy's connection.

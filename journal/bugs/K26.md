@@ -19,7 +19,7 @@ A signed list of serial numbers was the other option. But a renewal keeps the ke
 
 **Test.** `one_node_is_revoked_at_both_ends_even_after_a_renewal`, in `crates/link/tests/links.rs`.
 
-**Limits.** The nodes of `up` share a key, since they can all read each other's files. An open connection outlasts a revocation until either node restarts.
+**Limits.** An open connection outlasts a revocation until either node restarts.
 
 ## Damaged messages and rows
 
@@ -36,3 +36,5 @@ A longer run also found that a large value of length 0 crashed the engine.
 
 **Still open.** A node with a valid key can forge a message with its checksum. Checking the form of each would not help: most of the edits above were well-formed, and only running the sender's work again could tell.
 Such a node can also write to the log. `forged_messages_between_engines` is expected to fail.
+
+The nodes of `up` share a key. Keys of their own would not help while all can read each other's files. `test_each_node_has_a_certificate_of_its_own` is expected to fail.

@@ -122,7 +122,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W64](W64.md) | A second range dropped the first bound | fixed |
 | [W65](W65.md) | `forward` let events overtake one that Kafka refused | fixed |
 | [W66](W66.md) | A unique index grants a duplicate to an entity that is made again | fixed |
-| [W67](W67.md) | A repeat was rejected after an upgrade had added an optional parameter | fixed |
+| [W67](W67.md) | A repeat was rejected after an upgrade had added an optional parameter | partly fixed |
 | [W68](W68.md) | The TypeScript client took a broken stream of events for a complete one | fixed |
 | [W69](W69.md) | The TypeScript client left out getters | fixed |
 | [W70](W70.md) | Commands took a 404 for success | fixed |

@@ -20,6 +20,9 @@ After `id_reused` it now reads the function's defaults from the gateway's OpenAP
 **Test.** `test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client` and the test after it, in `python/tests/test_repeats.py`.
 
 **Cost.** A call that really reuses an ID makes up to 64 more requests before it is rejected.
-An earlier client left out a model's unset members even if the function took a plain `dict`. The function can tell that call from today's, so its repeat gets `id_reused`.
 
 **Limits.** The document does not show what a factory makes, so by name an optional member without a default there is taken to be empty.
+
+**Still open.** If the function takes a plain `dict`, an ID that is reused by mistake for another model can get the first reply, if the two differ only in members that were never set.
+An earlier client sent the same bytes for both, so nothing can tell that from a true repeat. We tried refusing both, and a correct program's repeat then got `id_reused` after an upgrade.
+`test_another_model_does_not_match_if_the_function_takes_a_plain_dict` is expected to fail.

@@ -1,8 +1,8 @@
 """Undoes what a function has changed in the application's modules.
 
 `module_state.rs` notices the changes, and names each object by the number of its stamp. Either all
-of a run's changes are undone or none is, so a table always agrees with the flag that says that it
-is filled. `_reach.py` decides which.
+of a function's changes are undone or none is, so a table always agrees with the flag that says
+that it is filled. `_reach.py` decides which.
 """
 
 import functools
@@ -65,12 +65,15 @@ class Keeper:
             is_watched = not places or saved.ignore_changes()
             _native.renew_stamp(saved.number, saved.stamped(), saved.part if is_watched else None)
 
-    def can_undo(self, functions: list[str], changed: list[int]) -> bool:
-        """Whether all that a run of these functions can have changed is watched."""
+    def choose(self, function: str | None, changed: list[int]) -> list[int]:
+        """What to undo: all, if all that the function can have changed is watched."""
         places = (place for it in changed for place in self._find(it).changed_places())
-        if culprit := self._search.reach.find_unwatched(functions, places):
+        if not (culprit := self._search.reach.find_unwatched(function, places)):
+            return changed
+        if others := [it for it in changed if not self._find(it).is_source]:
             self._warn(f"`{culprit}` can reach a library's state, so no abort undoes its changes")
-        return not culprit
+            self.leave(others)
+        return [it for it in changed if self._find(it).is_source]
 
     def has_a_row_changed(self, changed: list[int]) -> bool:
         if has_changed := any(self._find(it).has_changed() for it in changed):
@@ -98,7 +101,7 @@ class Keeper:
         if not all(isinstance(self._find(it).target, defaultdict) for it in changed):
             for change in changes:
                 self._warn(
-                    f"a change to `{change.name}` is undone after each call; keep what must last "
+                    f"a change to `{change.name}` ends with its function; keep what must last "
                     "in fields, and fill a table while its module loads"
                 )
         return None

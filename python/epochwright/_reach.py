@@ -5,6 +5,7 @@ elsewhere says that it is filled. This goes by names alone, so it errs towards s
 """
 
 import dis
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from types import CodeType
@@ -39,6 +40,10 @@ _REFLECTION = """
     __dict__ __getattribute__ __globals__ __import__ attrgetter eval exec f_globals getattr
     getattr_static getmembers globals import_module methodcaller resolve_name vars
     """.split()
+_CONSTANT_GETATTR = re.compile(
+    r"LOAD_GLOBAL 'getattr'\nLOAD_\w+ '\w+'\n(?:LOAD_ATTR .*\n)*LOAD_CONST '(\w+)'\n"
+    r"(?:(?:PRE)?CALL 2|(?:LOAD_\w+ .*|BUILD_\w+ 0)\n(?:PRE)?CALL 3)\n"
+)
 
 
 def is_stateless(module: object, of_instance: bool = False) -> bool:
@@ -55,6 +60,19 @@ def imports_in(code: CodeType) -> Iterator[str]:
             yield from imports_in(constant)
 
 
+def names_reached(code: CodeType) -> Iterator[str]:
+    """Its globals and attributes. `getattr(it, "name")` counts as `it.name`."""
+    yield from (it for it in code.co_names if it != "getattr")
+    if "getattr" in code.co_names:
+        steps = "".join(f"{it.opname} {it.argval!r}\n" for it in dis.get_instructions(code))
+        yield from _CONSTANT_GETATTR.findall(steps)
+        if " 'getattr'\n" in _CONSTANT_GETATTR.sub("", steps):
+            yield "getattr"
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from names_reached(constant)
+
+
 class Reach:
     """A *place* is a path such as `app.TABLE`. Code reaches it by mentioning a name in it."""
 
@@ -63,6 +81,10 @@ class Reach:
         self._unwatched: set[str] = set()
         #: The names of entities' functions. Unlike other code, these never run unannounced.
         self.functions: set[str] = set()
+        #: Actions never run in a worker.
+        self.named_by_actions: set[str] = set()
+        #: The classes whose instances come from decoding.
+        self.records: set[str] = set()
 
     def leads_to(self, place: str, names: Iterable[str]) -> None:
         names = {*names}
@@ -80,17 +102,19 @@ class Reach:
                 self._unwatched.add(name)
                 names += self._mentioned_by[name]
 
-    def find_unwatched(self, functions: list[str], changed: Iterable[str]) -> str | None:
-        """Code that can reach unwatched state, among the functions of a run and the users of the
-        places that it has changed. A user may have run without being named, as a validator does."""
-        if found := self._unwatched.intersection(functions):
-            return min(found)
+    def find_unwatched(self, function: str | None, changed: Iterable[str]) -> str | None:
+        """Code that can reach unwatched state and may have made these changes: the function, or
+        code that can run without being named, as a validator does."""
+        if function in self._unwatched:
+            return function
         names = [name for place in changed for name in self.names_of(place)]
         seen = self.functions.union(names)
         for name in names:
-            if name in self._unwatched:
+            users = self._mentioned_by.get(name, set()) - {name}
+            is_named = bool(users) or name in self.named_by_actions
+            if name in self._unwatched and (name in self.records or not is_named):
                 return name
-            names += (users := self._mentioned_by.get(name, seen) - seen)
+            names += users - seen
             seen |= users
         return None
 

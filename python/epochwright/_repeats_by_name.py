@@ -7,7 +7,7 @@ then give it the very value that this call has.
 import functools
 import itertools
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import quote
 
@@ -31,8 +31,11 @@ def other_forms(
     if document is None:
         return None
     plain, api = msgspec.json.decode(json), _Api(msgspec.json.decode(document))
-    needless = dict(api.needless(plain, [api.arguments(*target)], ()))
-    is_same = needless.keys() >= {*_missing(plain, msgspec.json.decode(earlier), ())}
+    schemas = [api.arguments(*target)]
+    needless = dict(api.find(_has_default, plain, schemas, ()))
+    is_same = dict(api.find(_may_be_unset, plain, schemas, ())).keys() >= {
+        *_missing(plain, msgspec.json.decode(earlier), ())
+    }
 
     found: dict[_Shape, dict[str | int, list[Path]]] = {}
     for (*path, member), shape in needless.items():
@@ -89,14 +92,16 @@ class _Api:
         found = self._document["paths"].get(f"/v1/call/{quote(entity)}/{{key}}/{quote(function)}")
         return found and found["post"]["requestBody"]["content"]["application/json"]["schema"]
 
-    def needless(self, plain: Any, schemas: list[Any], path: Path) -> Iterator[tuple[Path, _Shape]]:
-        """The members that have their defaults in every type that may read them."""
+    def find(
+        self, test: Callable[[Any, Any, Any], bool], plain: Any, schemas: list[Any], path: Path
+    ) -> Iterator[tuple[Path, _Shape]]:
+        """The members that pass the test in every type that may read them."""
         readers = [it for schema in schemas for it in self._readers(plain, schema)]
         for key, part in _members(plain).items():
-            if readers and all(_has_default(it, key, part) for it in readers):
+            if readers and all(test(it, key, part) for it in readers):
                 yield (*path, key), _shape(plain)
             if _members(part):
-                yield from self.needless(part, [_member(it, key) for it in readers], (*path, key))
+                yield from self.find(test, part, [_member(it, key) for it in readers], (*path, key))
 
     def _readers(self, plain: Any, schema: Any) -> Iterator[Any]:
         schema = schema if isinstance(schema, dict) else {}
@@ -136,3 +141,8 @@ def _has_default(schema: Any, key: str | int, value: Any) -> bool:
     # The document does not show what a factory such as `list` makes.
     is_optional = key in schema.get("properties", ()) and key not in schema.get("required", ())
     return is_optional and value in ([], {})
+
+
+def _may_be_unset(schema: Any, key: str | int, value: Any) -> bool:
+    """Earlier clients left a model's unset member out even if the function took a plain dict."""
+    return "properties" not in schema or _has_default(schema, key, value)

@@ -9,6 +9,7 @@ import array
 import enum
 import functools
 import gc
+import inspect
 import itertools
 import logging
 import random
@@ -21,10 +22,11 @@ from typing import Any
 import msgspec
 
 from . import _ambient, _native, _owners, _pydantic, _saved
+from ._action import Action
 from ._code import names_in
 from ._entity import Entity
-from ._hints import member_names
-from ._reach import Reach, imports_in, is_stateless
+from ._hints import is_record, member_names
+from ._reach import Reach, imports_in, is_stateless, names_reached
 from ._saved import Saved, SavedSlots
 from ._saved_names import SavedClass, SavedNames
 
@@ -166,12 +168,14 @@ class Search:
 
     def _note_reach(self, part: Any, place: str) -> None:
         kind, reach, is_instance = type(part), self.reach, False
+        if kind is Action and (code := getattr(inspect.unwrap(part), "__code__", None)):
+            reach.named_by_actions.update(names_in(code))
         if issubclass(kind, types.ModuleType):
             modules = [_names_of(part).get("__name__")]
         elif kind in (types.FunctionType, types.BuiltinFunctionType, _CACHED):
             modules = [part.__module__ or "builtins"]
             if kind is types.FunctionType and _has_own_code(part):
-                reach.leads_to(place, names_in(part.__code__))
+                reach.leads_to(place, names_reached(part.__code__))
                 modules += filter(None, imports_in(part.__code__))
         else:
             is_instance = not issubclass(kind, type)
@@ -283,6 +287,8 @@ class Search:
                 self._save_names(SavedNames(owner, owner.__name__, is_own))
         elif _is_own(owner):
             self._save_names(SavedClass(owner, owner.__qualname__))
+            if is_record(owner) or _pydantic.is_model(owner) or issubclass(owner, enum.Enum):
+                self.reach.records.add(owner.__name__)
             if issubclass(owner, Entity):
                 self.reach.functions.update(it for it in vars(owner) if not it.startswith("_"))
             defaults = owner.__struct_defaults__ if issubclass(owner, msgspec.Struct) else ()

@@ -1,7 +1,7 @@
-//! Lets every call find the application's modules as they were loaded.
+//! Lets every function find the application's modules as they were loaded.
 //!
-//! Each object that runs share has a [`Stamp`]. This compares them when a run's outermost function
-//! ends, and before a module is imported. `_module_state.py` undoes what differs.
+//! Each object that runs share has a [`Stamp`]. This compares them when a function ends, and before it
+//! calls another entity or imports a module. `_module_state.py` undoes what differs.
 //!
 //! The rows of large tables are compared after a function only while that takes a small part of the
 //! time, and otherwise once before the worker sends anything. A change that is found so late may have
@@ -40,8 +40,8 @@ thread_local! {
     static HAS_TURN: Cell<bool> = const { Cell::new(false) };
     /// Its [`waits`] when its turn began, if the application has threads.
     static WAITS_BEFORE: Cell<Option<i64>> = const { Cell::new(None) };
-    /// The names of the entities' functions that the run has entered.
-    static FUNCTIONS: RefCell<Vec<Py<PyString>>> = const { RefCell::new(Vec::new()) };
+    /// The name of the entity's function that is running.
+    static FUNCTION: RefCell<Option<Py<PyString>>> = const { RefCell::new(None) };
     static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
 }
 
@@ -134,6 +134,15 @@ impl Keeper {
         })
     }
 
+    /// Runs `run` without the changes that the running function has made so far.
+    fn with_changes_aside<T>(&self, py: Python<'_>, all: bool, run: impl FnOnce() -> T) -> T {
+        let changed = self.to_undo(py, all);
+        let aside = changed.map(|changed| self.ask(py, "set_aside", (changed,)));
+        let returned = run();
+        aside.map(|aside| self.ask(py, "bring_back", (aside,)));
+        returned
+    }
+
     fn leave_to_threads(&self, py: Python<'_>, all: bool) {
         let changed = self.changed(py, all);
         if !changed.is_empty() {
@@ -141,23 +150,39 @@ impl Keeper {
         }
     }
 
-    /// The run's changes, unless they must stay. If a thread may have run meanwhile, some may be its own.
+    /// Those of the running function's changes that need not stay. If a thread may have run meanwhile, some
+    /// may be the thread's.
     fn to_undo(&self, py: Python<'_>, all: bool) -> Option<Vec<usize>> {
         let changed = Some(self.changed(py, all)).filter(|it| !it.is_empty())?;
-        let is_its_own = WAITS_BEFORE.get().is_none_or(|before| before == waits());
-        let functions =
-            FUNCTIONS.with_borrow(|it| Vec::from_iter(it.iter().map(|name| name.clone_ref(py))));
-        let can_undo = || self.ask(py, "can_undo", (functions, &changed)).is_truthy();
-        if is_its_own && can_undo().unwrap_or(false) {
-            return Some(changed);
+        if WAITS_BEFORE.get().is_some_and(|before| before != waits()) {
+            self.ask(py, "leave", (changed,));
+            return None;
         }
-        self.ask(py, "leave", (changed,));
-        None
+        let function = FUNCTION.with_borrow(|it| it.as_ref().map(|name| name.clone_ref(py)));
+        let chosen: Vec<usize> = self.ask(py, "choose", (function, changed)).extract().ok()?;
+        Some(chosen).filter(|it| !it.is_empty())
+    }
+
+    /// Also returns why the function must abort, if it must.
+    fn run_and_undo<T>(
+        &self,
+        py: Python<'_>,
+        function: Option<&Py<PyString>>,
+        run: impl FnOnce() -> T,
+    ) -> (T, Option<String>) {
+        let caller = FUNCTION.replace(function.map(|name| name.clone_ref(py)));
+        let (returned, mut problem) = (run(), None);
+        // What is taken out of a table may have a finalizer, which may change more.
+        for changed in (0..8).map_while(|_| self.to_undo(py, false)) {
+            problem = problem.or(self.ask(py, "undo", (changed,)).extract().ok());
+        }
+        FUNCTION.set(caller);
+        (returned, problem)
     }
 }
 
-/// Runs the application's code on its modules as they were loaded, and leaves them so. A callee is part of
-/// its caller's run. Also returns why the run must abort, if it must.
+/// Runs the application's code on its modules as they were loaded, and leaves them so. Also returns what
+/// is wrong with the changes that it made, if anything is.
 pub(crate) fn as_loaded<T>(
     py: Python<'_>,
     function: Option<&Py<PyString>>,
@@ -172,12 +197,8 @@ pub(crate) fn as_loaded<T>(
     }
 
     let Some(keeper) = KEEPER.get() else { return (run(), None) };
-    FUNCTIONS.with_borrow_mut(|entered| {
-        let new = function.filter(|name| !entered.iter().any(|it| it.is(*name)));
-        entered.extend(new.map(|name| name.clone_ref(py)));
-    });
     if HAS_TURN.replace(true) {
-        return (run(), None);
+        return keeper.with_changes_aside(py, false, || keeper.run_and_undo(py, function, run));
     }
     let _has_turn = HasTurn;
     let mut turn = TURN.lock_py_attached(py).unwrap_or_else(|it| it.into_inner());
@@ -191,13 +212,7 @@ pub(crate) fn as_loaded<T>(
         keeper.ask(py, "watch_this_thread", ());
     }
     WAITS_BEFORE.set(waits_before);
-    let (returned, mut problem) = (run(), None);
-    // What is taken out of a table may have a finalizer, which may change more.
-    for changed in (0..8).map_while(|_| keeper.to_undo(py, false)) {
-        problem = problem.or(keeper.ask(py, "undo", (changed,)).extract().ok());
-    }
-    FUNCTIONS.with_borrow_mut(Vec::clear);
-    (returned, problem)
+    keeper.run_and_undo(py, function, run)
 }
 
 /// How often this thread has waited, as it must whenever another takes the interpreter's lock from it.
@@ -226,13 +241,12 @@ pub(crate) fn import_apart<'py>(
 ) -> PyResult<Bound<'py, PyAny>> {
     let (py, import) = (function.py(), || call_apart(function, args, None));
     match KEEPER.get().filter(|_| is_running() && HAS_TURN.get()) {
-        Some(keeper) if !keeper.modules.bind(py).contains(args.get_item(0)?)? => {
-            let aside = keeper.to_undo(py, true).map(|it| keeper.ask(py, "set_aside", (it,)));
-            let imported = import();
-            keeper.ask(py, "keep", (keeper.changed(py, true),));
-            aside.map(|aside| keeper.ask(py, "bring_back", (aside,)));
-            imported
-        }
+        Some(keeper) if !keeper.modules.bind(py).contains(args.get_item(0)?)? => keeper
+            .with_changes_aside(py, true, || {
+                let imported = import();
+                keeper.ask(py, "keep", (keeper.changed(py, true),));
+                imported
+            }),
         _ => import(),
     }
 }

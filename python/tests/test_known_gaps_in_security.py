@@ -1,5 +1,7 @@
 """Open gaps in security. Each test is expected to fail, and only in `promise`."""
 
+import socket
+import ssl
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -39,6 +41,20 @@ def test_a_token_cannot_use_up_anothers_id(secured: Cluster, keys: Path) -> None
 
     assert deposit("other") == {"balance": 5}
     promise(deposit("shop"), {"balance": 5})
+
+
+@known_issue("K26: the nodes of `up` share one certificate")
+def test_each_node_has_a_certificate_of_its_own(secured: Cluster, keys: Path) -> None:
+    def certificate(node: str) -> bytes | None:
+        command = " ".join(secured.node(node)["command"]).replace("--listen=", "--listen ").split()
+        host, port = command[command.index("--listen") + 1].split(":")
+        link = socket.create_connection((host, int(port)), 60)
+        with context.wrap_socket(link, server_hostname="node.epochwright.invalid") as secure:
+            return secure.getpeercert(binary_form=True)
+
+    context = ssl.create_default_context(cafile=keys / "ca.pem")
+    context.load_cert_chain(keys / "node.pem", keys / "node.key")
+    promise(certificate("worker-0") == certificate("worker-1"), False)
 
 
 class Counter(Entity):

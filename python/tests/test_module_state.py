@@ -101,11 +101,11 @@ def test_an_aborted_calls_change_to_a_global_is_not_seen(run: Run, change: str, 
 
 
 @pytest.mark.parametrize(("change", "show"), CHANGES.items())
-def test_a_change_lasts_as_long_as_its_call(run: Run, change: str, show: str) -> None:
+def test_a_change_lasts_as_long_as_its_function(run: Run, change: str, show: str) -> None:
     before = run(show=show)
     views = f"repr({show}), Script('a').run('', {show!r}), repr({show})"
     first, callee, last = ast.literal_eval(run(change, views))
-    assert first == callee == last != before == run(show=show)
+    assert first == last != before == callee == run(show=show)
 
 
 @pytest.mark.parametrize(("change", "show"), SOURCES.items())
@@ -117,7 +117,7 @@ def test_drawing_from_a_shared_source_aborts(run: Run, change: str, show: str) -
 
 
 def test_a_loop_over_a_defaultdict_skips_nothing_when_its_callees_read_that(run: Run) -> None:
-    callee = "Script('a').run('', 'RATES[min(RATES)]')"
+    callee = "Script('a').run('[RATES[n] for n in range(50)]', '0')"
     assert run(show=f"sum(it for it in RATES.values() if {callee})") == "100"
     own = "RATES['x'], RATES['y'], RATES['z']; del RATES['x']"
     assert run(own, f"''.join(it for it in RATES if {callee})") == "'abcyz'"
@@ -205,15 +205,23 @@ def test_beside_a_thread_no_change_aborts_a_call(tmp_path: Path) -> None:
 
 
 HIDDEN_FLAG = """
-import csv, queue
-from epochwright import Abort, Entity, Value
+import csv, queue, random
+from epochwright import Abort, Attempt, Entity, Value, action
 
+DICE = random.Random(1)
 DONE, TAXES, SEEN = queue.SimpleQueue(), {}, {}
 
 def set_up():
     if DONE.empty():
         DONE.put(True)
         TAXES["vat"] = 19
+
+def report():
+    DONE.put(SEEN)
+
+@action()
+def send(attempt: Attempt) -> None:
+    report()
 
 class Item(Value):
     def __post_init__(self) -> None:
@@ -226,11 +234,14 @@ class Till(Entity):
         SET_UP
         return 100 + TAXES.get("vat", 0)
 
+    def draw(self) -> float:
+        return DONE.qsize() + DICE.random()
+
     def _prepare(self) -> None:
         set_up()
 
     def note(self) -> None:
-        SEEN[len(SEEN)] = next(csv.reader([self.modules]))
+        SEEN[len(SEEN)] = next(csv.reader([self.modules, getattr(self, "key", None)]))
         raise Abort(str(len(SEEN)))
 """
 
@@ -253,6 +264,8 @@ def test_a_function_that_reaches_unwatched_state_keeps_all_its_changes(
         for _ in range(5):
             assert client.entity("till", "a").gross(item=item) == 119
             assert pytest.raises(Aborted, client.entity("till", "a").note).value.code == "1"
+            with pytest.raises(Aborted, match="not_deterministic"):
+                client.entity("till", "a").draw()
 
 
 def test_a_large_tables_change_is_not_seen_if_there_was_no_time_to_look(tmp_path: Path) -> None:

@@ -40,6 +40,9 @@ class Wallet(Entity):
     def keep(self, note: Note | None) -> str:
         return note.text
 
+    def echo(self, note: dict) -> dict:
+        return note
+
     def update(self, patch: Patch) -> None: ...
 
 Wallet._fee, Wallet._patch = Fee, Patch
@@ -84,6 +87,9 @@ def test_a_repeat_matches_after_a_new_parameter_and_from_an_earlier_client(tmp_p
         # Earlier clients sent a function's defaults, and left out a model's.
         assert client.entity("wallet", "a", id="old").deposit(amount=5, tags=[]) == 10
         assert by_name("note").keep(note={}) == by_name("note").keep(note=Note()) == ""
+        assert by_name("dict").echo(note={}) == by_name("dict").echo(note=Note()) == {}
+        with pytest.raises(Rejected, match="id_reused"):
+            by_name("dict").echo(note=Alert())
         for other in Alert(), Reminder():
             with pytest.raises(Rejected, match="id_reused"):
                 by_name("note").keep(note=other)
@@ -152,6 +158,13 @@ def test_a_repeat_tries_the_form_of_an_earlier_version_or_client(value, first):
         def take(self, it: type(value)) -> None: ...
 
     assert first in forms(Till, value)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W67: an earlier client sent that")
+def test_another_model_does_not_match_if_the_function_takes_a_plain_dict():
+    body = {"content": {"application/json": {"schema": {"properties": {"it": {"type": "object"}}}}}}
+    document = json.dumps({"paths": {"/v1/call/till/{key}/take": {"post": {"requestBody": body}}}})
+    assert Remote("till", "a", lambda call: call).take(it=Reminder()).other_forms(document) == []
 
 
 def test_a_set_in_a_models_extra_member_is_sorted():
