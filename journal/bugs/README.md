@@ -223,7 +223,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H45](H45.md) | An evicted worker stayed out on a crowded machine | fixed |
 | [H46](H46.md) | One odd value blocked a TypeScript client | fixed |
 | [H47](H47.md) | Asking an OSD whether it had caught up could crash it | fixed |
-| [H48](H48.md) | Calls that kept getting `retry` filled a Python client | partly fixed |
+| [H48](H48.md) | Calls that kept getting `retry` filled a Python client | fixed, except for [K54](K54.md) |
 | [H49](H49.md) | The wait for absent clocks came on top of a late view | fixed |
 | [H51](H51.md) | Nodes took up a certificate that no node would accept | fixed |
 | [H52](H52.md) | A call that sent SIGINT to its own process was never set aside | fixed |
