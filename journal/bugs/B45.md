@@ -10,6 +10,8 @@
 
 The first form did that after any `unavailable`. A review found that a call which is still running after 5 s gets that too, so a slow continuation was cancelled again and again.
 
+A report that had been deferred also waited for about 2 s before it was refused, and held its slot meanwhile. It is now refused at once.
+
 **Test.** `test_a_refused_topic_holds_up_no_other_timer_action_or_job` in `python/tests/test_blocked_topics.py`.
 
 **Cost.** A continuation may come that much after its topic is back. A report has one more optional member.

@@ -12,6 +12,7 @@ use crate::FieldId;
 
 /// The entity type that keeps actions. Its `$` makes it the [runtime's own](is_reserved).
 pub const TYPE: &str = "$actions";
+pub(crate) const TAG: super::key::TypeTag = FieldId::named(TYPE).0.to_le_bytes();
 
 /// A queue's records by ID, apart from those that are stuck. No application's field has such a name.
 pub(crate) const PENDING: FieldId = FieldId::named("\0pending actions");
