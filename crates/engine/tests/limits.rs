@@ -582,6 +582,15 @@ fn an_owner_takes_one_huge_write_in_an_epoch_from_all_lanes_together() {
 }
 
 #[test]
+fn only_a_few_small_calls_wait_behind_a_huge_write_of_their_function() {
+    let mut cluster = Cluster::new(1);
+    cluster.huge_write_bytes = Some(2_000_000);
+    let calls = (0..3000).map(|n| (n.to_string(), if n == 0 { 3_000_000 } else { 1 }));
+    let (answers, epochs) = cluster.each("write", calls);
+    assert_eq!((answers.iter().filter(|it| *it != "0").count(), epochs), (0, 2));
+}
+
+#[test]
 fn written_entries_count_their_entitys_key() {
     assert_eq!(Cluster::new(1).call(&long_key(0), "fill", 9000), "transaction_too_large");
 }

@@ -12,6 +12,9 @@ use crate::model::transaction::Order;
 use crate::run::Footprint;
 use crate::{FunctionId, RequestHash};
 
+/// So many calls are hardly all huge, and only so many may wait. The next one runs, and shows that.
+const MAX_PRESUMED: u32 = 256;
+
 #[derive(Default)]
 pub(crate) struct HugeWrites {
     /// See [`EpochInput::huge_write_bytes`](crate::EpochInput::huge_write_bytes).
@@ -24,6 +27,8 @@ pub(crate) struct HugeWrites {
     waiting: [BTreeMap<RequestHash, Footprint>; 2],
     /// Those whose latest run here made a huge write.
     functions: BTreeSet<FunctionId>,
+    /// How many of their calls have been made to wait in this epoch without a run.
+    presumed: u32,
 }
 
 impl HugeWrites {
@@ -68,8 +73,11 @@ impl HugeWrites {
 
     /// Whether a run would probably take much memory only to find that it must wait.
     #[inline]
-    pub(super) fn is_in_vain(&self, order: Order, function: FunctionId) -> bool {
-        self.turn.is_some_and(|other| other < order) && self.functions.contains(&function)
+    pub(super) fn is_in_vain(&mut self, order: Order, function: FunctionId) -> bool {
+        let is_likely =
+            self.turn.is_some_and(|other| other < order) && self.functions.contains(&function);
+        self.presumed += u32::from(is_likely);
+        is_likely && self.presumed <= MAX_PRESUMED
     }
 
     pub(super) fn note_waiting(&mut self, request: RequestHash, footprint: &Footprint) {
