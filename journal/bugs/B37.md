@@ -32,5 +32,6 @@ On a very busy machine, 6 to 33% of the batch were then still shed, probably bec
 
 A cheap call at the burst's key had waited for up to 2.9 s, against 0.5 s before the first fix. Each function may now spend 1 ms on an entity in a step, whatever others have spent there. The longest wait in that script is 0.3 s.
 The tests are `a_burst_that_is_admitted_over_many_epochs_finishes_too` and `a_cheap_function_passes_a_burst_at_its_key_from_the_start`.
+The first now tells the engine what the readers would. `a_queue_is_a_burst_only_when_it_forms_and_while_it_shrinks` checks their side, and `one_step_on_a_busy_machine_sheds_nothing_of_a_burst` the estimate.
 
 A call of the burst's own function that comes while the burst is being admitted is a part of it, and waits its turn. A burst of over 4 s is shed in part, as the guide says.

@@ -323,8 +323,8 @@ def test_a_loop_on_a_row_that_an_earlier_call_changes_costs_no_recovery(tmp_path
                 for key, name, args in calls
             ]
             body = "\n".join(map(json.dumps, lines)).encode()
-            outcomes = {"retry"}
-            while "retry" in outcomes:
+            outcomes, end = {"retry"}, time.monotonic() + 120
+            while "retry" in outcomes and time.monotonic() < end:
                 with urlopen(f"{cluster.gateways[0]}/v1/batch", body, timeout=60) as replies:
                     outcomes = {json.loads(reply)["outcome"] for reply in replies}
             assert outcomes == {"committed"}
@@ -371,7 +371,7 @@ def test_a_call_that_computes_between_its_guesses_commits_after_a_slow_one(tmp_p
         for key in range(6):
             body = json.dumps({"regions": 1, "rounds": int(0.8 * second)}).encode()
             with contextlib.suppress(HTTPError):
-                urlopen(f"{cluster.gateways[0]}/v1/read/region/{key}/settle", body).close()
+                urlopen(f"{cluster.gateways[0]}/v1/read/region/{key}/settle", body, 60).close()
         client.entity("region", "all").settle(regions=8, rounds=int(0.09 * second))
 
 

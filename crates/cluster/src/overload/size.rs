@@ -257,6 +257,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_queue_is_a_burst_only_when_it_forms_and_while_it_shrinks() {
+        let verdicts = |queues: [u64; 5]| {
+            let (mut sizer, took) = (EpochSizer::new(Tuning::DEFAULT, 1), Duration::from_millis(1));
+            queues.map(|queued| {
+                sizer.epoch_finished(
+                    &Usage { took, work: took, queued, ..Usage::default() },
+                    took,
+                    0,
+                    took,
+                );
+                sizer.is_spreading_burst()
+            })
+        };
+        assert_eq!(verdicts([900, 600, 300, 0, 0]), [true, true, true, true, false]);
+        assert_eq!(verdicts([0, 100, 200, 300, 300]), [false, true, false, false, false]);
+    }
+
+    #[test]
     fn short_epochs_that_wait_for_the_log_raise_the_usual_wait_within_seconds() {
         let (mut sizer, mut now) = (EpochSizer::new(Tuning::DEFAULT, 1), Duration::ZERO);
         let took = Duration::from_millis(1);

@@ -403,6 +403,24 @@ mod tests {
     }
 
     #[test]
+    fn one_step_on_a_busy_machine_sheds_nothing_of_a_burst() {
+        let shed = |millis, backlogs: &mut Backlogs| {
+            let mut budget = Budget::new(Duration::ZERO, true, Duration::ZERO);
+            let key =
+                |n| BudgetKey { entity: 0, flow: (FunctionId(0), Client(0)), order: Order(n) };
+            for n in 0..4 {
+                budget.charge(key(n), budget.since + Duration::from_millis(millis), 0);
+            }
+            (4..1000)
+                .filter(|n| budget.admit(key(*n), Some(backlogs)) == Err(Cause::Overloaded))
+                .count()
+        };
+        let backlogs = &mut Backlogs::default();
+        assert_eq!([2, 8].map(|millis| shed(millis, backlogs)), [0, 0]);
+        assert!(shed(8, &mut Backlogs::default()) > 400);
+    }
+
+    #[test]
     fn two_stalls_do_not_make_a_function_look_slow() {
         assert_eq!([[80, 1, 80], [1, 80, 90], [90, 80, 1]].map(shed_after), [0; 3]);
         assert!(shed_after([80; 3]) > 50);
