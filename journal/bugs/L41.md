@@ -7,7 +7,8 @@
 **Cause.** A value that lacks its declared classes is converted, which copies it. Nothing noticed a change to the copy.
 
 **Fix.** An `int` in a collection fits a `Decimal`, as it does in a field. Any other copy of a mutable value is watched, and a change to it aborts the call.
-An argument is watched until its callee returns. A result is watched to the end of the run, if something else still holds the original.
+An argument is watched until its callee returns. It and a result are watched to the end of the run, if something else then holds the original.
+At first only a result was, and an independent check lost a change to a part of the argument that the callee had returned.
 
 To convert in place would put a `Decimal` into the caller's `list[str]`. To refuse every such value would fail programs that only read it.
 
@@ -16,3 +17,7 @@ To convert in place would put a `Decimal` into the caller's `list[str]`. To refu
 **Cost.** One more copy of such a value. A callee that changes a converted argument aborts, even if its caller no longer needs the original.
 
 **Limits.** Under a type with a validator, a value is still replaced by what validation makes of it.
+A change after the callee has returned is not noticed if only a local variable had the original.
+
+**Still open.** An `int` in a collection of `Decimal`s now reaches the callee as an `int`, as it did in fb3f8a36, so dividing it gives a `float`. Converting it takes a copy, and would abort the correct program above.
+`test_whole_numbers_in_a_list_of_decimals_divide_as_decimals` is expected to fail.

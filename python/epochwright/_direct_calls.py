@@ -124,9 +124,8 @@ def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
                 if has_changed():
                     raise refusal(parameter, _LOST_CHANGE)
 
-            if parameter == "return":
-                _native.check_at_end(value, refuse_change)
-            else:
+            _native.check_at_end(value, refuse_change)
+            if parameter != "return":
                 copies.append(refuse_change)
             return checked.value
 

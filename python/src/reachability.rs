@@ -3,7 +3,7 @@
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyList, PyType};
+use pyo3::types::{PyList, PyTuple, PyType};
 
 /// Whether the caller has the only way to `value`, and to each of its parts that can change.
 pub(crate) fn is_unreachable(value: &Bound<'_, PyAny>) -> bool {
@@ -22,13 +22,13 @@ fn has_only(value: &Bound<'_, PyAny>, references: isize) -> PyResult<bool> {
     }
     let parts = REFERENTS.import(py, "gc", "get_referents")?.call1((value,))?;
     let parts = parts.cast_into::<PyList>()?;
-    if is_shared {
+    if is_shared && !value.is_exact_instance_of::<PyTuple>() {
         // Numbers, strings and the like.
         return Ok(parts.is_empty() && value.hash().is_ok());
     }
     for part in parts.iter() {
-        // Those of `value`, `parts` and `part`.
-        if !has_only(&part, 3)? {
+        // Those of `value`, `parts` and `part`. A shared tuple shares its parts too.
+        if !has_only(&part, if is_shared { 0 } else { 3 })? {
             return Ok(false);
         }
     }

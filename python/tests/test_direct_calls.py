@@ -315,6 +315,15 @@ class Book(Entity):
     def enrol(self, names: set[str]) -> None:
         names.add("bo")
 
+    def same(self, names: set[str]) -> set[str]:
+        return names
+
+    def corners(self) -> list[tuple[int, int]]:
+        return [(0, 0), [1, 1]]
+
+    def mean(self, prices: list[Decimal]) -> str:
+        return str(sum(prices) / len(prices))
+
     def members(self, is_new: bool) -> set[str]:
         return [*self.names] if is_new else self.names
 
@@ -338,9 +347,19 @@ def test_a_change_to_what_was_passed_is_kept_or_aborts():
     book = Kit(Book).entity(Book, "a")
     assert book.run("self.owed.update(bo=0, cy=0); self.credit(self.owed)['cy'] += 1") == 31
     book.run("self.members(True).add('bo'); 'bo' in self.members(False)")
-    for code in "self.enrol(self.names)", "self.members(False).add('bo')":
+    book.run("self.corners().append((5, 5))")
+    for code in (
+        "self.enrol(self.names)",
+        "self.same(self.names).add('bo')",
+        "self.members(False).add('bo')",
+    ):
         with pytest.raises(Aborted, match="the copy was changed"):
             book.run(code)
+
+
+@pytest.mark.xfail(strict=True, raises=Aborted, reason="L41: an `int` in a list is not converted")
+def test_whole_numbers_in_a_list_of_decimals_divide_as_decimals():
+    Kit(Book).entity(Book, "a").run("assert self.mean([10, 0, 0]) == str(Decimal(10) / 3)")
 
 
 def test_a_loop_walks_a_large_argument_once_and_then_only_what_it_gains():
