@@ -43,7 +43,7 @@ With the first limit, 4,450 seeds of the simulator's `--cramped` run passed. The
 ## What is left
 
 One output is still read whole. With calls of 60 MB on eight workers, an output can hold several. One worker took 808 MiB for 1,440 MB of those. We then removed two copies of each output, and it took 593 MiB for 480 MB.
-Those runs differ too much to say what that gained. [H15](bugs/H15.md) stays open for this case.
+Those runs differ too much to say what that gained. [H15](bugs/H15.md) later bounded an output to one such call.
 
 ## An independent check
 

@@ -368,11 +368,11 @@ def test_a_call_that_computes_between_its_guesses_commits_after_a_slow_one(tmp_p
         seed = (seed * 31 + number) % 1000003
     second = 2_000_000 / (time.thread_time() - began)
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=90) as client:
-        for key in range(6):
+        for key in range(12):
             body = json.dumps({"regions": 1, "rounds": int(0.8 * second)}).encode()
             with contextlib.suppress(HTTPError):
                 urlopen(f"{cluster.gateways[0]}/v1/read/region/{key}/settle", body, 60).close()
-        client.entity("region", "all").settle(regions=8, rounds=int(0.09 * second))
+        client.entity("region", "all").settle(regions=12, rounds=int(0.08 * second))
 
 
 READERS = """

@@ -1,8 +1,9 @@
 """H15: eight workers write large values and crash before a checkpoint. One worker must replay that within the same memory limit."""
-import os, time
+import os, sys, time
 from rig import *
 
-LIMIT = 512
+# It holds if it is given 512.
+LIMIT = int(sys.argv[1]) if sys.argv[1:] else 320
 
 with Cluster(python_app(os.path.dirname(__file__) + "/engine_app.py"), {"EPOCHWRIGHT_MEMORY_LIMIT": str(LIMIT)}) as c:
     c.start(8, "--partitions", "64") or could_not_run("the cluster did not start")
