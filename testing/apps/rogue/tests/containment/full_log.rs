@@ -44,6 +44,7 @@ fn on_small_disks(rig: &Rig, ports: Range<u16>) -> Vec<Started> {
 fn leave_13_mib(log: &Path) {
     let usage = String::from_utf8(Command::new("du").arg("-sb").arg(log).output().unwrap().stdout);
     let used: usize = usage.unwrap().split('\t').next().unwrap().parse().unwrap();
+    assert!(used < 60 << 20, "the log has taken its reserve");
     let mut ballast = File::options().create(true).append(true).open(log.join("ballast")).unwrap();
     ballast.write_all(&vec![0; (51_usize << 20).saturating_sub(used)]).unwrap();
 }
