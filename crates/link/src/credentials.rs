@@ -50,7 +50,8 @@ impl Credentials {
     pub(crate) fn revoked_keys(&self) -> anyhow::Result<Reloaded<Vec<PublicKey>>> {
         let file = self.file("revoked.pem");
         Reloaded::watch(vec![file.clone()], move || {
-            let revoked = if file.try_exists()? { certificates(&file)? } else { Vec::new() };
+            let has_any = file.try_exists()? && !read(&file)?.trim_ascii().is_empty();
+            let revoked = if has_any { certificates(&file)? } else { Vec::new() };
             let key = |it| Ok(ParsedCertificate::try_from(it)?.subject_public_key_info());
             revoked.iter().map(key).collect()
         })

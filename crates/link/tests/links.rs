@@ -269,6 +269,7 @@ async fn silent_strangers_hold_a_bounded_number_of_files_and_keep_no_node_out() 
 #[tokio::test]
 async fn one_node_is_revoked_at_both_ends_even_after_a_renewal() {
     let (dir, shared) = issue();
+    fs::write(dir.path().join("revoked.pem"), "\n").unwrap();
     let folders = ["kept", "leaked"].map(|name| dir.path().join("private/nodes").join(name));
     for folder in &folders {
         fs::create_dir_all(folder).unwrap();
