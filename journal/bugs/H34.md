@@ -49,4 +49,9 @@ With both changes the case held in one run of four minutes, on a debug build and
 
 **Cost.** In a store that small, rewriting goes only as fast as compaction, and calls get `retry` meanwhile. That run committed 1.2 GB. A worker of a crowded store lists it once a second.
 
-**Limits.** Live data of more than about 40% of the limit leaves no room to merge it. The cluster then refuses calls, but still takes checkpoints, so it can be backed up.
+**A review** took a folder past its limit, with batches of tiny calls that each rewrote 1 MB. Compaction stopped above 93%, to keep room for a backup's checkpoint, so calls waited for ever although the disk had room. That rule is gone. A store of 85 MiB that was given a limit of 64 then shrank to 15, and calls went on.
+
+**Limits.** Live data of more than about 40% of the limit leaves no room to merge it.
+
+**Still open.** Input stops only between epochs, and nothing bounds what one epoch writes. So such batches can still pass the limit. A store with more room then frees itself, but the bundled Ceph would stay full.
+The fix to try is a budget of written bytes for each epoch. `testing/known-bugs/one-epoch-passes-the-store-limit.py` is expected to fail.

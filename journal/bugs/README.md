@@ -209,7 +209,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H31](H31.md) | One broker that served a damaged record stopped the workers | fixed |
 | [H32](H32.md) | One damaged file kept all three brokers waiting | fixed |
 | [H33](H33.md) | A damaged large value that a replay needs stopped the cluster | fixed |
-| [H34](H34.md) | A Ceph that was full of garbage stayed full | fixed |
+| [H34](H34.md) | A Ceph that was full of garbage stayed full | partly fixed |
 | [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
 | [H36](H36.md) | A power cut emptied new certificates | fixed |
 | [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |

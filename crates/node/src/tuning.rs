@@ -33,8 +33,6 @@ pub(crate) struct RoomTuning {
     pub(crate) tight_percent: u64,
     /// Above this, no input is taken.
     pub(crate) full_percent: u64,
-    /// Above this, only checkpoints are written.
-    pub(crate) last_percent: u64,
     /// This much garbage is not worth waiting for. Even idle checkpoints leave some.
     pub(crate) slack_percent: u64,
     /// The least time between two listings. Clean-up runs half as often.
@@ -525,7 +523,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         crowded_percent: 55,
         tight_percent: 75,
         full_percent: 85,
-        last_percent: 93,
         slack_percent: 3,
         listing_gap: Duration::from_secs(1),
         cleaning_time: Duration::from_secs(8),

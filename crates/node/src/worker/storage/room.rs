@@ -7,8 +7,7 @@
 //! 1. In a *crowded* store, input waits for as long as this worker's compaction or clean-up has work to do.
 //!    A checkpoint's object is free only once all its partitions are merged, so a copy of the live state must still fit.
 //! 2. In a *tight* one, compaction also waits until its earlier inputs are deleted.
-//! 3. In a *full* one, input waits in any case, and soon compaction does too. Checkpoints still
-//!    fit, so a backup can be taken.
+//! 3. In a *full* one, input waits in any case. Compaction never stops for good, since nothing else can end that.
 
 use std::collections::VecDeque;
 
@@ -96,7 +95,6 @@ impl Room {
 
     pub(super) fn stops_compaction(&self) -> bool {
         self.is_above(TUNING.room.tight_percent) && self.is_much(self.dropped() + self.written)
-            || self.is_above(TUNING.room.last_percent)
     }
 
     pub(super) fn stops_input(&self, is_compacting: bool) -> bool {
@@ -149,7 +147,7 @@ mod tests {
             (780, 0, [false, true, false]),
             (780, 100, [true, true, true]),
             (900, 0, [true, true, false]),
-            (950, 0, [true, true, true]),
+            (1200, 0, [true, true, false]),
         ] {
             let mut room = Room::new(Some(1000), 2);
             room.listed(Usage { total, dropped, inherited: 0 }, 0);
