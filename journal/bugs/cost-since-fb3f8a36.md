@@ -17,3 +17,21 @@ The median call takes 8 to 9% longer in Rust, and 20% longer in Python. Python's
 
 No fix was timed by itself. [H23](H23.md) adds a step to every epoch, which took about 30% more time on a network when it was last measured. The Rust sale on one replica showed no cost before that fix and its neighbours: its p50 was 9.2, 9.5 and 9.0 ms, against 9.5, 9.1 and 9.1.
 Python also pays for checking passed values ([W52](W52.md)) and for watching its modules ([K11](K11.md)). Tokens and separate machines were not measured.
+
+## After the fixes of full disks and of tokens
+
+Commit 360cac0e ran in turns with fb3f8a36 in the same way, on another such machine. `all-buy` had `--defer-refused`. Every run passed its check.
+
+| cluster and load | figure | fb3f8a36 | 360cac0e |
+|---|---|---|---|
+| the Rust sale | p50, ms | 9.3, 8.9, 10.3 | 11.3, 12.0, 11.7 |
+| | p99, ms | 22.0, 18.9, 19.3 | 25.9, 22.6, 21.5 |
+| Rust's `all-buy` | thousand commits a second | 646, 688, 607 | 678, 549, 637 |
+| the sale on three log replicas and Ceph | p50, ms | 10.9, 10.9, 12.7 | 11.7, 13.8, 13.1 |
+| | p99, ms | 21.2, 25.2, 27.7 | 29.5, 27.6, 28.8 |
+| the Python sale | p50, ms | 11.3, 13.6, 12.8 | 12.7, 16.1, 13.5 |
+| | p99, ms | 16.5, 20.6, 20.3 | 22.0, 23.1, 18.9 |
+| Python's `all-buy` | thousand commits a second | 306, 283, 263 | 252, 253, 250 |
+
+The median call in Rust now takes 21 to 25% longer than at fb3f8a36. The peaks are as before. The host was busy during fb3f8a36's third run, which may hide some cost.
+We did not trace the further 1.5 ms. Candidates are the checksum of workers' messages ([K26](K26.md)), the log's check of its room ([K28](K28.md)) and the count of events ([K7](K7.md)).
