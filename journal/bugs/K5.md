@@ -14,5 +14,6 @@ It stores the object again if that is damaged. If both tables are gone, the segm
 **Cost.** One more request for each object, and about 4% more bytes for a large one. The pace is the same, so a round takes that much longer.
 
 **Still open.** A round over 100 GB still takes about four hours, and commits go on meanwhile. No scrub can close that gap, since an object can be damaged just after it was read. A quicker one only trades the store's bandwidth for a shorter gap, so the pace stays.
-What can change is the harm. Since [L33](L33.md), unnoticed damage to large values and replies costs no later commit. For rows it still does, if it is beyond the parity and the owner dies first. L33's test that is expected to fail shows that.
+What can change is the harm. Since [L33](L33.md), unnoticed damage to large values and replies costs no later commit. Rows have a mirror. So a recovery stops only if the same block is lost from two objects within one round, beyond the parity, and the owner dies too. Any number of copies has such a case, and only a backup helps then.
+`rows_that_are_lost_with_their_mirror_cost_no_later_row` is expected to fail.
 A worker that restarts begins at a random object, so every object is as likely to be next.

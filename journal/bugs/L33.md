@@ -43,17 +43,31 @@ Leaving the lost segment out of a backup was rejected: the restored cluster woul
 
 **Limits.** While an object is lost, `purge` fails and names it, and each backup is reported as incomplete. Nothing ends that for lost replies that never expire, except putting them back.
 
-**Still open.** Both cases need the loss to come while no worker has the partition in memory, or just before its owner dies.
+## Mirrors
 
-- A lost object of rows or sorted maps, indexes included, stops a recovery. Nothing else records which keys it had, so any older row of that partition could be stale, and a replay may need it.
-  Serving only the rows that were written later would need an engine in which any read can fail. That was not tried. `lost_rows_that_no_worker_has_in_memory_cost_no_later_row` is expected to fail.
-- After such a loss of replies, every new ID that could be one of them gets `retry`. Nothing that survives tells the two apart, so running it could run a call twice.
-  `lost_replies_that_no_worker_has_in_memory_cost_no_new_id` is expected to fail.
+**Seen.** Two cases were left, both of a loss while no worker had the partition in memory. A lost object of rows, sorted maps or indexes stopped every recovery, and so did the loss of the newest manifest or of the object `cluster`.
+After a loss of replies, every new ID that could be one of them got `retry`.
 
-**Rebuilding a lost index** was worked out on paper, and not built. Its rows have all that it needs, but three things are missing:
+**Cause.** Each of those facts was in exactly one object.
 
-1. Nothing shows that only index entries were lost. They share a stack with timers, jobs and users' sorted maps, and a manifest has only each segment's size and count. Passing over such a segment would silently drop those. Index entries need a kind of their own, and stored ones a migration.
-2. Even then only a merged object would have nothing else. A checkpoint's object also has the rows, whose loss stops the recovery anyway.
-3. Only the loading worker learns of the loss. All workers must stop using the index in the same epoch, or a unique value could be granted twice. So the cut must record that, and a replay that runs an earlier epoch again cannot do without the entries.
+**Options.**
 
-`indexes rebuild` would do the rest.
+1. *Serve only what is known.* Nothing records which keys a lost segment had. So every older row could be stale, and every absent one lost. A checkpoint's object spans all of a worker's partitions, so that refuses nearly all their keys, and all new ones.
+   Later commits would not survive either, because the log has only patches, which need the lost rows. Lost timers would silently never run.
+2. *Also store each segment's keys elsewhere.* That narrows the refusal, but the patches and the timers are still lost. An index entry is nothing but a key, so it would save little beside a copy.
+3. *Rebuild a lost index from its rows.* Index entries share a stack with timers, jobs and users' maps, and an object with the rows. Even with a kind of their own, all workers would have to stop using the index in one epoch, and a replay could not do without it.
+4. *Store what a load needs twice.* Then nothing is unknown, and the engine need not change.
+
+The first three were worked out only on paper. We built the fourth.
+
+**Fix.** Each object has a mirror, with everything but its large values and replies (`mirror.rs`). Both are stored before a manifest names the object, and clean-up deletes both. Its blocks keep their checksums, so a mirror is believed no more than its object.
+If both lack a block, the load fails and names the object, as before. A mirror follows from its object's bytes alone. So the scrub repairs it, and adds it to the objects of earlier releases. No existing format changes.
+
+**Test.** `no_single_lost_object_changes_what_a_recovery_loads` deletes, empties, cuts and overwrites each object in turn. `rows_that_are_lost_twice_are_never_taken_for_absent` damages the mirror too.
+On real processes, `a_cluster_recovers_without_its_objects_and_then_without_its_mirrors` deletes every object of a crashed cluster that has a unique index. `lost_rows_that_no_worker_has_in_memory_cost_no_later_row` was expected to fail before.
+Tests that need a loss beyond repair now also ruin the mirror, or run without mirrors. So do two that bound compaction's bytes.
+
+**Cost.** Rows and sorted maps take twice the space and twice the writes, and a checkpoint holds them twice in memory while it is stored. Each checkpoint and most merges make two requests at once, and wait for the slower. The scrub reads the mirrors too.
+An earlier release passes over mirrors, so after going back they must be deleted by hand.
+
+**Limits.** An object of an earlier release is unprotected until the scrub's first round has reached it. If an object and its mirror are both lost, the two cases above remain: see [K5](K5.md).

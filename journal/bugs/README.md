@@ -41,7 +41,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L30](L30.md) | An upgrade destroyed pending timers | fixed |
 | [L31](L31.md) | The webhook skipped expired events | fixed |
 | [L32](L32.md) | The lone log cut committed events off a topic | fixed |
-| [L33](L33.md) | One lost object made later commits unreadable | partly fixed |
+| [L33](L33.md) | One lost object made later commits unreadable | fixed |
 | [L34](L34.md) | An older backup replaced a newer one | fixed |
 | [L35](L35.md) | `feed` skipped messages after a partition went back | partly fixed |
 | [L36](L36.md) | A backup removed itself, because another history was ahead of it | fixed |
@@ -398,7 +398,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | Speed | After a failover, a move or a restart, the next 10,000 epochs with calls take one more step, which added about 30% to the median latency with a network's delay ([H23](H23.md)). Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). A Rust value without `PartialEq` is printed twice for each write ([L27](L27.md)). A Python gateway takes about half as many calls of a function whose arguments have checks of their own, and is then three processes ([V10](V10.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache takes about twice as long ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md#the-last-fixes) takes about 10% more CPU time. The sale's p99 rose by 20 to 40 ms on a quiet host, and Python's median by 3 ms. |
 | Builds | The macros read more source: a build with 70,000 lines in a dependency from a path took 5.0 s instead of 2.2 s ([L24](L24.md), [W5](W5.md)). |
 | Memory | A bundled broker keeps up to 2 MB of notes of its appends, whose CPU time was lost in the noise ([L10](L10.md)). |
-| The store | Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). A checkpoint that is over 8 s late can cost one more write of up to 32 MiB from each worker ([H2](H2.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |
+| The store | Rows and sorted maps are stored twice ([L33](L33.md)). Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). A checkpoint that is over 8 s late can cost one more write of up to 32 MiB from each worker ([H2](H2.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |
 | Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). Calls can wait up to 10 s for compaction, and longer in a store that is short of room ([H34](H34.md)). Kafka's leaders are replaced more readily ([H30](H30.md)), and three times for each emptied partition of events ([L18](L18.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away, and an epoch later if any does ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). A bundled broker that has lost even its last record waits for both peers ([L10](L10.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). On Kafka, a new request for events gets 503 while the consumer group's coordinator cannot answer ([W39](W39.md)). |
 | Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md), [W23](W23.md)), and so do those without `PartialEq` whose `Debug` text would change ([L27](L27.md)). In Python, such an abort can come later in a call than it did ([H53](H53.md)). Calls also abort for a removal of over a million entries ([H10](H10.md)), an entity's timers beyond 1,024,000 ([H22](H22.md)), and a Python function's read of an environment variable ([W5](W5.md)). A memory limit under 256 MiB is refused ([B17](B17.md)). Some harmless upgrades need a conversion or a declaration ([L5](L5.md), [L6](L6.md), [L20](L20.md), [L22](L22.md), [L23](L23.md), [L24](L24.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). The TypeScript and Rust clients refuse arguments that JSON would change ([W27](W27.md), [W34](W34.md)). The test kits reject the keys and sizes that a gateway does ([W38](W38.md)). A cursor expires if its event was dropped without a note, even if its reader has missed nothing ([W7](W7.md)). A renewal of certificates needs `ca.pem` ([H51](H51.md)). A token's open streams and unread replies are limited ([V8](V8.md), [V9](V9.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |
 | Dependencies | `reed-solomon-simd` ([H33](H33.md)), `serde_derive_internals` and `toml_edit` for the macros, and `openssl` with the feature `kafka` ([H30](H30.md)). |

@@ -1,10 +1,11 @@
 //! Decodes a whole object without a manifest, so that an audit also sees what no checkpoint uses.
 
 use crate::Error;
-use crate::block::Framing;
+use crate::block::{Framing, HEADER_BYTES};
 use crate::fetch::Extent;
+use crate::mend::decode;
 use crate::name::ObjectName;
-use crate::segment::Blocks;
+use crate::segment::{checked_bodies, find_segments};
 
 /// A key with its value, or with `None` for a tombstone.
 pub type StoredEntry = (Vec<u8>, Option<Vec<u8>>);
@@ -14,33 +15,14 @@ pub type StoredEntry = (Vec<u8>, Option<Vec<u8>>);
 pub fn decode_object(name: &str, bytes: &[u8]) -> Result<Vec<StoredEntry>, Error> {
     let Some(mut object) = ObjectName::parse(name) else { return Ok(Vec::new()) };
     object.salt = Framing::new(object).infer_salt(bytes).unwrap_or_default();
-    let (mut entries, mut start, mut end) = (Vec::new(), 0, 0);
     // It ends at the parity, or at the manifest, whose checksum is of another kind.
-    while let Ok((body, rest)) = Framing::new(object).open(&bytes[end..], end as u64) {
-        let (blocks, next) = (&bytes[start..end], bytes.len() - rest.len());
-        end = next;
-        // A segment ends with its index, which has the first key and the length of each of its blocks.
-        let Ok((index, [])) = postcard::take_from_bytes::<Vec<(&[u8], &[u8], u64)>>(body) else {
-            continue;
-        };
-        let indexed = index.iter().map(|(.., length)| *length).fold(0, u64::saturating_add);
-        if indexed > 0 && indexed == blocks.len() as u64 {
-            let segment = decode(Extent { object, offset: start as u64, bytes: indexed }, blocks)?;
-            // A compressed block can look like an index by chance, but not with the right key.
-            if segment.first().is_some_and(|(key, _)| key == index[0].0) {
-                entries.extend(segment);
-                start = end;
-            }
-        }
-    }
-    Ok(entries)
-}
-
-fn decode(extent: Extent, blocks: &[u8]) -> Result<Vec<StoredEntry>, Error> {
-    let blocks = Blocks::open(extent, blocks)?;
-    let (mut reader, mut entries) = (blocks.entries(), Vec::new());
-    while let Some((key, value)) = reader.next()? {
-        entries.push((key.to_vec(), value.map(<[u8]>::to_vec)));
+    let bytes = &bytes[..Framing::new(object).intact_bytes(bytes, 0) as usize];
+    let mut entries = Vec::new();
+    for (_, segment) in find_segments(object, bytes) {
+        let bytes = &bytes[segment.offset as usize..segment.end() as usize];
+        let index = checked_bodies(segment, bytes)?.last().map_or(0, |it| HEADER_BYTES + it.len());
+        let blocks = Extent { bytes: segment.bytes - index as u64, ..segment };
+        entries.extend(decode(blocks, &bytes[..blocks.bytes as usize])?);
     }
     Ok(entries)
 }

@@ -11,7 +11,7 @@
 
 use epochwright_engine::Secret;
 
-use crate::name::{ObjectName, without_put_number};
+use crate::name::{ObjectName, mirror_of, original_of, without_put_number};
 use crate::{Error, Part, Snapshots};
 
 pub(crate) const OBJECT: &str = "cluster";
@@ -33,7 +33,7 @@ impl Snapshots {
         self.store.put(&bid, Default::default()).await?;
         let is_another = |name: &String| {
             name.starts_with(BID) && without_put_number(name) != bid
-                || ObjectName::parse(name).is_some()
+                || ObjectName::parse(original_of(name)).is_some()
         };
         let names = self.store.list().await?.into_iter().map(|object| object.name);
         let Some(object) = names.filter(is_another).min() else {
@@ -47,17 +47,28 @@ impl Snapshots {
     }
 
     pub(crate) async fn write_claim(&self, ours: Secret) -> Result<(), Error> {
-        self.store.put(OBJECT, digits(ours).into()).await
+        self.store.put(OBJECT, digits(ours).into()).await?;
+        self.store.put(&mirror_of(OBJECT), digits(ours).into()).await
     }
 
     /// Checks that the store belongs to this cluster. This must succeed before anything is loaded,
     /// stored or deleted.
     pub async fn check_claim(&self, ours: Secret) -> Result<(), Error> {
-        self.compare_claim(ours, MAX_DAMAGED_DIGITS).await
+        match self.compare_claim(ours, MAX_DAMAGED_DIGITS).await {
+            Err(lost @ (Error::Missing { .. } | Error::Corrupt { .. })) => {
+                let mirrored = self.compare(&mirror_of(OBJECT), ours, 0).await;
+                mirrored.map_err(|it| if it.is_transient() { it } else { lost })
+            }
+            checked => checked,
+        }
     }
 
     pub(crate) async fn compare_claim(&self, ours: Secret, tolerance: usize) -> Result<(), Error> {
-        let (bytes, expected) = (self.store.get(OBJECT, Part::Last(64)).await?, digits(ours));
+        self.compare(OBJECT, ours, tolerance).await
+    }
+
+    async fn compare(&self, object: &str, ours: Secret, tolerance: usize) -> Result<(), Error> {
+        let (bytes, expected) = (self.store.get(object, Part::Last(64)).await?, digits(ours));
         let wrong = bytes.iter().zip(expected.as_bytes()).filter(|(a, b)| a != b).count();
         if bytes.len() == expected.len() && wrong <= tolerance {
             return Ok(());

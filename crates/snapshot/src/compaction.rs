@@ -7,16 +7,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use epochwright_engine::{Epoch, Secret, expiry, kind};
 
 use crate::manifest::Contents;
+use crate::mirror::Protected;
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::policy::{CompactionKind, Task};
 use crate::segment::{Segment, SegmentWriter};
 use crate::slice::{Slice, pack};
 use crate::value_index::ValueIndex;
-use crate::{Error, Tuning, Writer, parity};
+use crate::{Error, Tuning, Writer};
 
 /// One compaction job. Call [`step`](Self::step) until it is done, or drop it to abandon the rest.
 pub struct Compaction {
@@ -28,6 +28,7 @@ pub struct Compaction {
     time: u64,
     mostly_copies: bool,
     dead_bytes: u64,
+    stored_bytes: u64,
     /// The tasks that have not started, grouped by output object. A task that needs several objects
     /// is alone in its group.
     waiting: VecDeque<Vec<Task>>,
@@ -67,6 +68,7 @@ impl Writer {
             time: state.policy.time,
             mostly_copies,
             dead_bytes: 0,
+            stored_bytes: 0,
             waiting,
             running: None,
         })
@@ -83,6 +85,11 @@ impl Compaction {
     /// How many of the bytes that the last step read were large values which it did not keep.
     pub fn dead_bytes(&self) -> u64 {
         self.dead_bytes
+    }
+
+    /// What the last step has added to the store, with its parity and its mirror.
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
     }
 
     /// The bytes that a minor compaction has yet to read. Each of its small segments costs a load
@@ -108,7 +115,7 @@ impl Compaction {
     /// Reads, merges and stores about one slice. Returns the bytes read, which the caller uses for
     /// pacing, or `None` once the job is done. After a transient error, call it again.
     pub async fn step(&mut self) -> Result<Option<u64>, Error> {
-        self.dead_bytes = 0;
+        (self.dead_bytes, self.stored_bytes) = (0, 0);
         match self.merge_some().await {
             Err(error) if !error.is_transient() && self.is_overtaken() => {
                 self.skip();
@@ -142,7 +149,8 @@ impl Compaction {
         if let Some(batch) = group.batches.front() {
             bytes = batch.iter().map(Slice::bytes).sum();
             let name = self.writer.name(Origin::Compaction { job: self.job, part: self.next_part });
-            let kept = group.merge_next(&self.writer, name, self.time).await?;
+            let kept;
+            (kept, self.stored_bytes) = group.merge_next(&self.writer, name, self.time).await?;
             if group.tasks[0].stack.kind == kind::FIELD {
                 self.dead_bytes = bytes.saturating_sub(kept);
             }
@@ -181,13 +189,14 @@ impl Group {
         Ok(Self { outputs: vec![Vec::new(); tasks.len()], objects: Vec::new(), tasks, batches })
     }
 
-    /// A retry produces the same bytes, so it may use the same name. Returns the size of the output.
+    /// A retry produces the same bytes, so it may use the same name. Returns the size of the output's
+    /// segments, and of all that it stored.
     async fn merge_next(
         &mut self,
         writer: &Writer,
         name: ObjectName,
         time: u64,
-    ) -> Result<u64, Error> {
+    ) -> Result<(u64, u64), Error> {
         let secret = writer.secret;
         let snapshots = &writer.snapshots;
         let batch = snapshots.fill(self.batches[0].clone()).await?;
@@ -199,20 +208,20 @@ impl Group {
             .run(move || encode(name, secret, &tuning, &batch, &bottom, time, clean_through))
             .await?;
         let kept = contents.bytes;
-        if !object.is_empty() {
-            snapshots.store.put(&name.to_string(), object.clone()).await?;
+        if kept > 0 {
+            object.put(&*snapshots.store, name).await?;
             self.objects.push((name, contents));
         }
 
         self.batches.pop_front();
         for (task, segment) in segments {
             if self.tasks[task].stack.kind == kind::FIELD {
-                snapshots.value_indexes.add_written(&secret, &segment, &object);
+                snapshots.value_indexes.add_written(&secret, &segment, &object.object);
             }
             let continues = !self.outputs[task].is_empty() || self.tasks[task].inputs[0].continues;
             self.outputs[task].push(Segment { continues, ..segment });
         }
-        Ok(kept)
+        Ok((kept, object.bytes() as u64))
     }
 
     fn replace_inputs(self, writer: &Writer) {
@@ -231,7 +240,7 @@ impl Group {
 }
 
 struct Encoded {
-    object: Bytes,
+    object: Protected,
     contents: Contents,
     /// One for each slice that is not empty, each with its task.
     segments: Vec<(usize, Segment)>,
@@ -260,11 +269,7 @@ fn encode(
     }
     let (object, segments) = object.finish();
     let contents = Contents::of(&object);
-    Ok(Encoded {
-        contents,
-        object: parity::protect(name, object, contents.bytes, tuning),
-        segments,
-    })
+    Ok(Encoded { contents, object: Protected::new(name, object, contents, tuning), segments })
 }
 
 /// Drops the tasks whose inputs have too little garbage. Counting it needs only the value indexes.

@@ -58,7 +58,7 @@ impl Detour {
             let encode = move || Patch::new(name, secret, &tuning, replacements);
             let patch = self.snapshots.spawner.run(encode).await;
             patch.apply(&mut self.manifest, id);
-            patches.insert(patch.name.to_string(), patch.object);
+            patches.insert(patch.name.to_string(), patch.stored.object);
         }
         self.snapshots = self.snapshots.through(|store| Patched { store, patches });
         Ok(())

@@ -28,6 +28,11 @@ impl Extent {
         Framing::new(self.object).intact_bytes(bytes, self.offset) == self.bytes
     }
 
+    fn refuse_fewer(&self, bytes: Bytes) -> Result<Bytes, Error> {
+        let is_all = bytes.len() as u64 == self.bytes;
+        is_all.then_some(bytes).ok_or_else(|| Error::corrupt(self.object, "it is truncated"))
+    }
+
     /// Returns the part of `bytes` that `inner` covers. `bytes` must have been read from this
     /// extent.
     pub(crate) fn cut(&self, bytes: &Bytes, inner: Extent) -> Bytes {
@@ -47,7 +52,7 @@ impl Snapshots {
         widest_gap: u64,
     ) -> Result<Vec<Bytes>, Error> {
         let spans = cover(extents, widest_gap, self.tuning.slice_bytes / 4);
-        let requests = stream::iter(spans.clone()).map(|span| self.get(span));
+        let requests = stream::iter(spans.clone()).map(|span| self.get_span(span, extents));
         let bodies: Vec<Bytes> =
             requests.buffered(self.tuning.parallel_requests).try_collect().await?;
         let cut = |extent: &Extent| {
@@ -81,29 +86,67 @@ impl Snapshots {
     /// Reads whole blocks, and repairs them if need be. What is beyond repair is returned as it is,
     /// because the caller may not need that block.
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes, Error> {
-        let bytes = self.get_what_is_left(extent).await?;
-        if bytes.len() as u64 != extent.bytes {
-            return Err(Error::corrupt(extent.object, "it is truncated"));
-        }
-        Ok(bytes)
+        self.get_span(extent, &[extent]).await
     }
 
-    /// Like [`get`](Self::get), but a truncated object gives fewer bytes.
+    /// Reads `span` for the sake of those of `extents` that lie in it. The bytes between them may be wrong.
+    async fn get_span(&self, span: Extent, extents: &[Extent]) -> Result<Bytes, Error> {
+        let own = match self.read(span).await {
+            Ok((bytes, true)) => return Ok(bytes),
+            Err(error) if error.is_outage() => return Err(error),
+            read => read.and_then(|(bytes, _)| span.refuse_fewer(bytes)),
+        };
+        let is_in = |bytes: &Bytes, it: Extent| it.is_intact(&span.cut(bytes, it));
+        let wanted = extents.iter().copied().filter(|it| span.contains(*it));
+        let lost = Vec::from_iter(wanted.filter(|it| !own.iter().any(|own| is_in(own, *it))));
+        if lost.is_empty() {
+            return own;
+        }
+        let mirror = self.mirror(span.object).await?;
+        let Some(mirror) = mirror.filter(|mirror| lost.iter().any(|it| mirror.has(*it))) else {
+            return own;
+        };
+        let mirrored = self.read_mirrored(&mirror, span).await?;
+        let (found, lost): (Vec<_>, Vec<_>) =
+            lost.into_iter().partition(|it| is_in(&mirrored, *it));
+        if own.is_err() && lost.is_empty() {
+            return Ok(mirrored);
+        }
+        let mut bytes = Vec::from(own?);
+        for extent in found {
+            let place =
+                &mut bytes[(extent.offset - span.offset) as usize..][..extent.bytes as usize];
+            place.copy_from_slice(&span.cut(&mirrored, extent));
+        }
+        Ok(bytes.into())
+    }
+
+    /// Like [`get`](Self::get), but only the object's own parity may repair it.
+    pub(crate) async fn get_without_mirror(&self, extent: Extent) -> Result<Bytes, Error> {
+        extent.refuse_fewer(self.get_what_is_left(extent).await?)
+    }
+
+    /// The same, but a truncated object gives fewer bytes.
     pub(crate) async fn get_what_is_left(&self, extent: Extent) -> Result<Bytes, Error> {
+        Ok(self.read(extent).await?.0)
+    }
+
+    /// Also returns whether the bytes were intact as they came.
+    async fn read(&self, extent: Extent) -> Result<(Bytes, bool), Error> {
         let part = Part::Range(extent.offset..extent.end());
         let read = match self.check_origin(extent.object).await {
             Ok(()) => self.store.get(&extent.object.to_string(), part).await,
             Err(error) => Err(error),
         };
         if read.as_ref().map_or_else(Error::is_transient, |bytes| extent.is_intact(bytes)) {
-            return read;
+            return Ok((read?, true));
         }
         self.suspects.lock().insert(extent.object);
-        let bytes = read?;
-        Ok(match self.parity(extent.object).await? {
-            Some(parity) => self.read_repaired(&parity, extent.offset..extent.end()).await?.into(),
-            None => bytes,
-        })
+        let mut bytes = read?;
+        if let Some(parity) = self.parity(extent.object).await? {
+            bytes = self.read_repaired(&parity, extent.offset..extent.end()).await?.into();
+        }
+        Ok((bytes, false))
     }
 }
 

@@ -25,7 +25,7 @@
 //!   on.
 //! - Every byte that is used has passed a checksum that also covers its object's name and its
 //!   offset. A missing or corrupt object is an error, never an empty partition. A read first tries
-//!   to repair damage with the object's `parity`, and each worker's `scrub` looks for it.
+//!   to repair damage with the object's `parity`, then with its `mirror`. Each worker's `scrub` looks for it.
 //! - Damage fails only a read that needs what was lost. Once nothing needs that, the object is
 //!   replaced (`mend`).
 //!
@@ -52,6 +52,7 @@ mod manifest;
 mod memory;
 mod mend;
 mod merge;
+mod mirror;
 mod name;
 mod parity;
 mod policy;

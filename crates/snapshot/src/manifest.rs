@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{PartitionId, WorkerIndex};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -185,20 +186,13 @@ impl Snapshots {
         let owned: Vec<_> = checkpoint.view.placement.owned_by(worker).collect();
         let guess = (owned.len() as u64 + 4) * self.tuning.manifest_bytes_per_partition;
 
-        let mut tail = self.store.get(&name.to_string(), Part::Last(guess)).await?;
-        if let Ok(needed) = length_with_footer(name, &tail)
-            && tail.len() < needed
-        {
-            tail = self.store.get(&name.to_string(), Part::Last(needed as u64)).await?;
-        }
-        let mut decoded = decode(name, &tail);
-        if decoded.is_err()
-            && let Some(parity) = self.parity(name).await?
-        {
-            tail = self.read_repaired(&parity, parity.layout.segment_bytes..u64::MAX).await?.into();
-            decoded = decode(name, &tail);
-        }
-        let (manifest, _) = decoded?;
+        let manifest = match self.read_manifest(name, guess).await {
+            Err(error) if !error.is_outage() => {
+                let tail = read_tail(name, guess, |part| self.read_mirror(name, part)).await?;
+                decode(name, &tail).map_err(|_| error)?.0
+            }
+            read => read?,
+        };
         if manifest.incarnation != incarnation(&checkpoint.view, worker) {
             return Err(Error::corrupt(name, "a copy of this cluster wrote it, with another log"));
         }
@@ -217,6 +211,32 @@ impl Snapshots {
         }
         self.unsalted.add(&manifest);
         Ok(manifest)
+    }
+
+    async fn read_manifest(&self, name: ObjectName, guess: u64) -> Result<Manifest, Error> {
+        let text = name.to_string();
+        let mut tail = read_tail(name, guess, |part| self.store.get(&text, part)).await?;
+        let mut decoded = decode(name, &tail);
+        if decoded.is_err()
+            && let Some(parity) = self.parity(name).await?
+        {
+            tail = self.read_repaired(&parity, parity.layout.segment_bytes..u64::MAX).await?.into();
+            decoded = decode(name, &tail);
+        }
+        Ok(decoded?.0)
+    }
+}
+
+/// Reads as much of an object's end as its footer asks for.
+async fn read_tail<F: Future<Output = Result<Bytes, Error>>>(
+    name: ObjectName,
+    guess: u64,
+    read: impl Fn(Part) -> F,
+) -> Result<Bytes, Error> {
+    let tail = read(Part::Last(guess)).await?;
+    match length_with_footer(name, &tail) {
+        Ok(needed) if tail.len() < needed => read(Part::Last(needed as u64)).await,
+        _ => Ok(tail),
     }
 }
 

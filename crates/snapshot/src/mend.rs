@@ -14,16 +14,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bytes::Bytes;
 use epochwright_engine::{Epoch, Secret, Selection, is_value_id_of, kind};
 use parking_lot::Mutex;
 
 use crate::fetch::Extent;
 use crate::manifest::{Contents, Manifest, StackId, Stacks};
+use crate::mirror::Protected;
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::segment::{Blocks, Segment, SegmentWriter};
 use crate::slice::pack;
-use crate::{Error, Snapshots, Tuning, Writer, parity};
+use crate::{Error, Snapshots, Tuning, Writer};
 
 /// What a reader needs of the large values.
 #[derive(Clone, Copy, Default)]
@@ -46,7 +46,7 @@ pub(crate) struct Replacement {
 /// An object with the replacements for one stack. It is empty if they are.
 pub(crate) struct Patch {
     pub name: ObjectName,
-    pub object: Bytes,
+    pub stored: Protected,
     contents: Contents,
     segments: BTreeMap<Extent, Option<Segment>>,
 }
@@ -195,12 +195,7 @@ impl Patch {
         let (object, written) = object.finish();
         segments.extend(written.into_iter().map(|(old, new)| (old, Some(new))));
         let contents = Contents::of(&object);
-        Self {
-            name,
-            object: parity::protect(name, object, contents.bytes, tuning),
-            contents,
-            segments,
-        }
+        Self { name, stored: Protected::new(name, object, contents, tuning), contents, segments }
     }
 
     /// Returns the segments that it has replaced: all of them, or none if one has left the stack.
@@ -252,8 +247,8 @@ impl Writer {
                 .spawner
                 .run(move || Patch::new(name, secret, &tuning, replacements))
                 .await;
-            if !patch.object.is_empty() {
-                snapshots.store.put(&name.to_string(), patch.object.clone()).await?;
+            if patch.contents.bytes > 0 {
+                patch.stored.put(&*snapshots.store, name).await?;
             }
             snapshots.value_indexes.remove(&patch.apply(&mut self.state.lock().manifest, id));
         }

@@ -87,9 +87,9 @@ impl ObjectName {
         Self { view: checkpoint.view.number, worker, origin, salt: Salt(0) }
     }
 
-    /// The object that a listed name belongs to. It may be the [file of an unfinished PUT](crate::Listed).
+    /// The object that a listed name belongs to. It may be a mirror, or the [file of an unfinished PUT](crate::Listed).
     pub(crate) fn of_listed(text: &str) -> Option<Self> {
-        Self::parse(without_put_number(text))
+        Self::parse(original_of(without_put_number(text)))
     }
 
     /// Accepts only what `Display` writes, so that a foreign object is never mistaken for a
@@ -114,6 +114,18 @@ impl ObjectName {
 /// The name that a [listed](crate::Listed) file has, or will have once its PUT is finished.
 pub(crate) fn without_put_number(listed: &str) -> &str {
     listed.split_once('#').map_or(listed, |(name, _)| name)
+}
+
+const MIRROR: &str = "mirror-";
+
+/// The name of an object's [mirror](crate::mirror).
+pub(crate) fn mirror_of(object: impl fmt::Display) -> String {
+    format!("{MIRROR}{object}")
+}
+
+/// The name of the object that `name` mirrors, or else `name` itself.
+pub(crate) fn original_of(name: &str) -> &str {
+    name.strip_prefix(MIRROR).unwrap_or(name)
 }
 
 impl fmt::Display for ObjectName {

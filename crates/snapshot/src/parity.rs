@@ -113,6 +113,16 @@ pub(crate) fn protect(
     data.into()
 }
 
+/// The reverse of [`protect`]. Returns `None` if the segments are not `contents`.
+pub(crate) fn strip(name: ObjectName, mut stored: Vec<u8>, contents: Contents) -> Option<Vec<u8>> {
+    let (segments, rest) = stored.split_at_checked(contents.bytes as usize)?;
+    let parity_bytes = Parity::find(name, rest).map_or(0, |it| it.layout.parity_bytes());
+    let parity = segments.len()..segments.len() + parity_bytes.min(rest.len());
+    (Contents::of(segments) == contents).then_some(())?;
+    stored.drain(parity);
+    Some(stored)
+}
+
 fn checksum(page: &[u8]) -> PageChecksum {
     (xxh3_64(page) as u32).to_le_bytes()
 }

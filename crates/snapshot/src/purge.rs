@@ -20,7 +20,7 @@ use std::sync::Arc;
 use epochwright_cluster::Checkpoint;
 use epochwright_engine::Epoch;
 
-use crate::name::ObjectName;
+use crate::name::{ObjectName, original_of};
 use crate::{Check, Error, Snapshots, Writer};
 
 impl Writer {
@@ -77,7 +77,9 @@ impl Snapshots {
         let used = BTreeSet::from_iter(used.map(ObjectName::to_string));
         let names = self.store.list().await?.into_iter().map(|object| object.name);
         Ok(names
-            .filter(|name| ObjectName::of_listed(name).is_some() && !used.contains(name))
+            .filter(|name| {
+                ObjectName::of_listed(name).is_some() && !used.contains(original_of(name))
+            })
             .collect())
     }
 }

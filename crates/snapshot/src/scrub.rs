@@ -3,7 +3,8 @@
 //! A damaged object is stored again if its [parity](crate::parity) can repair it. That writes the same
 //! bytes under the same name. Otherwise its segments are reported as a [`Loss`], until the worker has
 //! saved them again from memory or the object is put back. Missing objects are reported by the audit.
-//! Either kind is [mended](crate::mend) as soon as nothing needs what it has lost.
+//! Either kind is [mended](crate::mend) as soon as nothing needs what it has lost. A [mirror](crate::mirror)
+//! that is damaged or missing is made again from its object.
 //!
 //! A round over a large state takes hours. So every second object is a *suspect*, if there is one: an
 //! object in which any read has met damage. The others wait in a queue that outlives the view.
@@ -15,8 +16,9 @@ use epochwright_engine::{Epoch, kind};
 
 use crate::block::{Framing, length_of_block};
 use crate::fetch::{Extent, cover};
-use crate::name::ObjectName;
-use crate::{Error, Part, Writer, parity};
+use crate::manifest::Contents;
+use crate::name::{ObjectName, mirror_of};
+use crate::{Error, Part, Tuning, Writer, mirror, parity};
 
 pub struct Scrub {
     writer: Writer,
@@ -26,8 +28,8 @@ pub struct Scrub {
     waiting: Vec<ObjectName>,
     /// What is left to read of the present object.
     spans: Vec<Extent>,
-    /// The present object, once only its parity is left.
-    parity: Option<ObjectName>,
+    /// The present object, once only its parity and its mirror are left.
+    last_step: Option<ObjectName>,
     is_suspects_turn: bool,
     last_suspect: Option<ObjectName>,
     /// The extents that are beyond repair.
@@ -81,7 +83,7 @@ impl Writer {
             seed,
             waiting,
             spans,
-            parity: None,
+            last_step: None,
             is_suspects_turn,
             last_suspect,
             damaged,
@@ -95,6 +97,16 @@ impl Writer {
         self.state.lock().stored.unwrap_or(0)
     }
 
+    /// The object's contents, if a load of this worker's partitions could need its mirror.
+    fn if_mirrored(&self, object: ObjectName) -> Option<Contents> {
+        let manifest = &self.state.lock().manifest;
+        let is_needed = manifest.stacks().any(|(id, stack)| {
+            let mut segments = stack.iter().filter(|it| it.object == object);
+            segments.any(|it| mirror::is_mirrored(id.kind) || it.hash_bytes > 0)
+        });
+        (is_needed && self.snapshots.tuning.writes_mirrors).then(|| manifest.objects[&object])
+    }
+
     fn extents_in(&self, object: ObjectName) -> Vec<Extent> {
         let manifest = &self.state.lock().manifest;
         let segments = manifest.segments().filter(|segment| segment.object == object);
@@ -103,7 +115,7 @@ impl Writer {
 }
 
 impl Scrub {
-    /// Makes one request, unless it meets damage. Every error is transient.
+    /// Makes one request, unless it meets damage or finishes an object. Every error is transient.
     pub async fn step(&mut self) -> Result<Scrubbed, Error> {
         if self.present().is_none() {
             self.begin_object();
@@ -114,7 +126,7 @@ impl Scrub {
         let (bytes, met_damage) = match self.check_some(object).await {
             Err(error) if error.is_transient() => return Err(error),
             Err(_) => {
-                (self.spans, self.parity) = Default::default();
+                (self.spans, self.last_step) = Default::default();
                 if !self.writer.extents_in(object).is_empty() {
                     self.unsound.insert(object);
                 }
@@ -133,7 +145,7 @@ impl Scrub {
     }
 
     fn present(&self) -> Option<ObjectName> {
-        self.spans.last().map(|span| span.object).or(self.parity)
+        self.spans.last().map(|span| span.object).or(self.last_step)
     }
 
     /// Replaces what it can of the unsound objects. Returns about how much it has read.
@@ -196,7 +208,12 @@ impl Scrub {
 
     /// Returns about how many bytes it has read, and whether it has met damage.
     async fn check_some(&mut self, object: ObjectName) -> Result<(u64, bool), Error> {
-        let Some(span) = self.spans.last_mut() else { return self.check_parity(object).await };
+        let Some(span) = self.spans.last_mut() else {
+            let (parity, mirror) =
+                (self.check_parity(object).await?, self.check_mirror(object).await?);
+            self.last_step = None;
+            return Ok((parity.0 + mirror.0, parity.1 || mirror.1));
+        };
         let snapshots = &self.writer.snapshots;
         let read = async |bytes: u64| {
             let part = Part::Range(span.offset..span.offset + bytes.min(span.bytes));
@@ -219,24 +236,49 @@ impl Scrub {
             self.damaged.remove(&object);
             self.unsound.remove(&object);
             self.writer.state.lock().policy.unreadable.remove(&object);
-            // An object without a salt is of a format that had no parity.
-            self.parity = (snapshots.tuning.writes_parity && object.salt.0 != 0).then_some(object);
+            let Tuning { writes_parity, writes_mirrors, .. } = snapshots.tuning;
+            self.last_step = (writes_parity || writes_mirrors).then_some(object);
         }
         Ok((bytes.len() as u64, false))
     }
 
     async fn check_parity(&mut self, object: ObjectName) -> Result<(u64, bool), Error> {
         let contents = self.writer.state.lock().manifest.objects.get(&object).copied();
-        let intact = match contents {
-            Some(contents) => self.writer.snapshots.intact_parity(object, contents).await?,
-            None => Some(0),
-        };
-        let checked = match intact {
+        // An object without a salt is of a format that had no parity.
+        let has_parity = self.writer.snapshots.tuning.writes_parity && object.salt.0 != 0;
+        let Some(contents) = contents.filter(|_| has_parity) else { return Ok((0, false)) };
+        Ok(match self.writer.snapshots.intact_parity(object, contents).await? {
             Some(bytes) => (bytes, false),
             None => (self.repair(object).await?, true),
+        })
+    }
+
+    async fn check_mirror(&self, object: ObjectName) -> Result<(u64, bool), Error> {
+        let snapshots = &self.writer.snapshots;
+        let Some(contents) = self.writer.if_mirrored(object) else { return Ok((0, false)) };
+        if let Some(bytes) = snapshots.intact_mirror(object, contents).await? {
+            return Ok((bytes, false));
+        }
+        // Earlier releases wrote none, so a missing one is no sign of damage.
+        let is_damaged = !snapshots.read_mirror(object, Part::Last(1)).await?.is_empty();
+        let (step, mut stored, mut end) = (snapshots.tuning.scrub_bytes(), Vec::new(), 0);
+        while stored.len() as u64 == end {
+            let part = Part::Range(end..end + step);
+            stored.extend_from_slice(&snapshots.store.get(&object.to_string(), part).await?);
+            end += step;
+        }
+        let encode = move || {
+            let data = parity::strip(object, stored, contents)?;
+            mirror::encode(object, &data, contents)
         };
-        self.parity = None;
-        Ok(checked)
+        let mirror = snapshots.spawner.run(encode).await;
+        if let Some(mirror) = mirror.filter(|_| self.writer.if_mirrored(object).is_some()) {
+            snapshots.store.put(&mirror_of(object), mirror).await?;
+            if is_damaged {
+                tracing::warn!("the mirror of {object} was damaged, and has been repaired");
+            }
+        }
+        Ok((contents.bytes, is_damaged))
     }
 
     /// Stores the object again, or notes what is beyond repair. Returns the object's size.
@@ -261,7 +303,7 @@ impl Scrub {
             for span in
                 cover(&extents, snapshots.tuning.small_bytes(), snapshots.tuning.merged_bytes())
             {
-                let bytes = match snapshots.get(span).await {
+                let bytes = match snapshots.get_without_mirror(span).await {
                     Err(Error::Corrupt { .. }) => None,
                     bytes => Some(bytes?),
                 };

@@ -21,7 +21,7 @@ use epochwright_engine::{Epoch, Secret, append, expiring_hash, id_hash, kind};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
-use crate::block::Framing;
+use crate::block::{Framing, HEADER_BYTES, length_of_block};
 use crate::expiry::Expiry;
 use crate::fetch::Extent;
 use crate::name::ObjectName;
@@ -279,6 +279,35 @@ impl<L> SegmentWriter<L> {
         self.framing.close(&mut self.bytes[start..], start as u64);
         (self.block_start - start) as u64
     }
+}
+
+/// The kind and the extent of each segment that `bytes` begin with, found without a manifest. It checks no checksum.
+pub(crate) fn find_segments(
+    object: ObjectName,
+    bytes: &[u8],
+) -> impl Iterator<Item = (u8, Extent)> {
+    let body_at = move |at: u64| {
+        let rest = bytes.get(at as usize..)?;
+        rest.get(HEADER_BYTES..length_of_block(rest)? as usize)
+    };
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let offset = end;
+        let first_block = compression::decode(body_at(offset)?).ok()?;
+        let ((first_key, _), _) = take_entry(object, &first_block).ok()?;
+        loop {
+            let (body, before) = (body_at(end)?, end - offset);
+            end += (HEADER_BYTES + body.len()) as u64;
+            // A segment ends with its index, which has the first key and the length of each of its blocks.
+            // A compressed block can look like an index by chance, but not with the right key.
+            if let Ok((index, [])) = postcard::take_from_bytes::<Vec<(&[u8], &[u8], u64)>>(body)
+                && index.first().is_some_and(|(first, ..)| *first == first_key)
+                && index.iter().map(|(.., length)| *length).fold(0, u64::saturating_add) == before
+            {
+                return Some((first_key[0], Extent { object, offset, bytes: end - offset }));
+            }
+        }
+    })
 }
 
 /// The bodies of a sequence of whole blocks, verified but as they are stored.

@@ -51,6 +51,8 @@ pub struct Tuning {
     pub copied_slices: u64,
     /// Whether objects get parity. It adds 4% and at least 5 KiB, which would dwarf tiny objects.
     pub writes_parity: bool,
+    /// Whether objects get mirrors. Only tests go without, to make damage that is beyond repair.
+    pub writes_mirrors: bool,
 }
 
 impl Default for Tuning {
@@ -78,6 +80,7 @@ impl Tuning {
         usual_checkpoint_gap: Duration::from_millis(500),
         copied_slices: 16,
         writes_parity: true,
+        writes_mirrors: true,
     };
 
     /// For tests and simulation: a few hundred bytes of state reach every path.
@@ -87,6 +90,7 @@ impl Tuning {
         minor_checkpoints: 2,
         fan_in: 2,
         writes_parity: false,
+        writes_mirrors: false,
         ..Self::DEFAULT
     };
 

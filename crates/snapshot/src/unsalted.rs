@@ -29,6 +29,11 @@ impl Unsalted {
         }
     }
 
+    /// False if `contents` are those of another cluster's object of this name.
+    pub(crate) fn may_be_ours(&self, object: ObjectName, contents: Contents) -> bool {
+        self.0.lock().get(&object).is_none_or(|(ours, _)| *ours == contents)
+    }
+
     /// Makes the next read check it again.
     pub(crate) fn doubt(&self, object: ObjectName) {
         self.0.lock().entry(object).and_modify(|(_, verdict)| *verdict = Verdict::default());

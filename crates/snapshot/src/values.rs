@@ -87,7 +87,7 @@ impl Writer {
         extent: Extent,
         wanted: &Absent,
     ) -> Result<Option<Vec<Found>>, Error> {
-        let (bytes, wanted) = (self.snapshots.get(extent).await?, wanted.clone());
+        let (bytes, wanted) = (self.snapshots.get_without_mirror(extent).await?, wanted.clone());
         self.snapshots.spawner.run(move || decode(extent, &bytes, &wanted)).await
     }
 

@@ -8,9 +8,9 @@ use epochwright_engine::{Epoch, Secret, kind};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::manifest::Manifest;
-use crate::name::{ObjectName, Origin};
+use crate::name::{ObjectName, Origin, mirror_of};
 use crate::segment::Segment;
-use crate::{Error, Part, Snapshots, Writer};
+use crate::{Error, Part, Snapshots, Writer, claim};
 
 impl Snapshots {
     /// The newest epoch of which any worker has begun to store a snapshot, or 0. The log had that
@@ -50,6 +50,9 @@ impl Snapshots {
         }
         let listed = self.store.list().await?;
         let sizes = BTreeMap::from_iter(listed.into_iter().map(|it| (it.name, it.bytes)));
+        if !sizes.contains_key(&mirror_of(claim::OBJECT)) {
+            self.write_claim(ours).await?;
+        }
         let named = manifests.values().flat_map(|manifest| &manifest.objects);
         let unlisted = BTreeMap::from_iter(
             named

@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
 use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex, kind};
 use parking_lot::Mutex;
 
 use crate::lost_ids::spare_ids;
 use crate::manifest::{Contents, Manifest, StackId, Stacks, incarnation};
+use crate::mirror::Protected;
 use crate::name::{ObjectName, Origin, Salt};
 use crate::policy::Policy;
 use crate::reply_lookup::Cache;
 use crate::segment::{Segment, SegmentWriter};
-use crate::{Error, Snapshots, parity};
+use crate::{Error, Snapshots};
 
 /// Writes checkpoints and plans compactions. When the view ends, drop it and everything that came
 /// from it.
@@ -44,7 +44,7 @@ pub(crate) struct State {
 pub struct Staged {
     writer: Writer,
     name: ObjectName,
-    object: Bytes,
+    object: Protected,
     contents: Contents,
     segments: Vec<(StackId, Segment)>,
     /// The stacks that it begins to save again, and those of which it has the last piece.
@@ -190,8 +190,15 @@ impl Writer {
             }))
         };
         let (begun, whole) = (stacks(|it| &it.begun_kinds), stacks(|it| &it.whole_kinds));
-        let staged =
-            Staged { writer: self, name, object: Bytes::new(), contents, segments, begun, whole };
+        let staged = Staged {
+            writer: self,
+            name,
+            object: Protected::default(),
+            contents,
+            segments,
+            begun,
+            whole,
+        };
         if let Origin::Checkpoint { .. } = name.origin {
             let state = staged.writer.state.lock();
             let (mut manifest, mut superseded) = (state.manifest.clone(), state.superseded.clone());
@@ -200,13 +207,13 @@ impl Writer {
             manifest.append_to(name, &mut object);
         }
         let tuning = &staged.writer.snapshots.tuning;
-        Staged { object: parity::protect(name, object, contents.bytes, tuning), ..staged }
+        Staged { object: Protected::new(name, object, contents, tuning), ..staged }
     }
 }
 
 impl Staged {
     pub fn bytes(&self) -> usize {
-        self.object.len()
+        self.object.bytes()
     }
 
     pub fn name(&self) -> String {
@@ -225,7 +232,7 @@ impl Staged {
 
     /// Stores the object, and adds it to the writer's manifest. After an error, call it again.
     pub async fn store(&self) -> Result<(), Error> {
-        self.writer.snapshots.store.put(&self.name(), self.object.clone()).await?;
+        self.object.put(&*self.writer.snapshots.store, self.name).await?;
         let mut state = self.writer.state.lock();
         match self.name.origin {
             Origin::Checkpoint { epoch } if state.stored < Some(epoch) => {

@@ -108,7 +108,7 @@ impl Versions {
             }
             let old = Vec::from_iter(listed.versions.into_iter().filter_map(|version| {
                 let path = Path::parse(version.key).ok().filter(|_| !version.is_latest)?;
-                ObjectName::parse(path.filename()?).map(|_| (path, version.id))
+                ObjectName::of_listed(path.filename()?).map(|_| (path, version.id))
             }));
             removed += old.len();
             let remove = async |(path, id): (Path, String)| {

@@ -38,7 +38,7 @@ impl Backups {
         for segment in
             Vec::from_iter(essential.flat_map(|it| it.1).filter(|it| it.object == object))
         {
-            if !segment.whole().is_intact(&source.get(segment.whole()).await?) {
+            if !segment.whole().is_intact(&source.get_without_mirror(segment.whole()).await?) {
                 return Err(damage);
             }
         }

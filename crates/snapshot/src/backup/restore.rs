@@ -18,9 +18,10 @@ use super::agree::{VOTE, agree};
 use super::index::{self, stored_name};
 use super::{Backup, BackupError, Backups, RESTORE_GAP, Sizes, sizes};
 use crate::manifest::{Contents, Manifest};
-use crate::name::{ObjectName, without_put_number};
+use crate::mirror::Protected;
+use crate::name::{ObjectName, original_of, without_put_number};
 use crate::store::SAMPLE;
-use crate::{Error, Part, Snapshots, claim, parity};
+use crate::{Error, Part, Snapshots, claim};
 
 /// The object that holds the restored cluster's [`RestorePoint`], until its log does.
 const POINT: &str = "restore-point";
@@ -72,9 +73,8 @@ impl Backups {
                 return Ok(target.store.put(&object.to_string(), bytes).await?);
             }
             let tuning = target.tuning;
-            let protect = move || parity::protect(object, bytes.into(), contents.bytes, &tuning);
-            let bytes = self.spawner.run(protect).await;
-            Ok(target.store.put(&object.to_string(), bytes).await?)
+            let protect = move || Protected::new(object, bytes.into(), contents, &tuning);
+            Ok(self.spawner.run(protect).await.put(&*target.store, object).await?)
         };
         self.for_each_object(backup.objects().filter(is_missing), copy).await?;
 
@@ -106,7 +106,9 @@ impl Snapshots {
         let puts = stream::iter(manifests(backup, point)).map(async |(name, manifest)| {
             let mut bytes = Vec::new();
             manifest.append_to(name, &mut bytes);
-            self.store.put(&name.to_string(), parity::protect(name, bytes, 0, &self.tuning)).await
+            Protected::new(name, bytes, Contents::of(&[]), &self.tuning)
+                .put(&*self.store, name)
+                .await
         });
         puts.buffer_unordered(self.tuning.parallel_requests).try_collect().await
     }
@@ -130,7 +132,9 @@ fn manifests(
 
 fn refuse_all_but(present: &Sizes, ours: &BTreeSet<String>) -> Result<(), BackupError> {
     match present.keys().find(|name| {
-        *name != SAMPLE && !name.starts_with(CHOICE) && !ours.contains(without_put_number(name))
+        *name != SAMPLE
+            && !name.starts_with(CHOICE)
+            && !ours.contains(original_of(without_put_number(name)))
     }) {
         Some(object) => Err(BackupError::StoreInUse { object: object.clone() }),
         None => Ok(()),

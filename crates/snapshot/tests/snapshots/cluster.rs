@@ -30,7 +30,11 @@ impl Sink for Map {
 }
 
 /// For scaled-down tests, since the least size of parity does not scale, and for damage beyond repair.
-pub(crate) const NO_PARITY: Tuning = Tuning { writes_parity: false, ..Tuning::DEFAULT };
+pub(crate) const NO_PARITY: Tuning =
+    Tuning { writes_parity: false, writes_mirrors: false, ..Tuning::DEFAULT };
+
+/// For tests that count one copy of each row, or that lose the only one.
+pub(crate) const NO_MIRRORS: Tuning = Tuning { writes_mirrors: false, ..Tuning::DEFAULT };
 
 pub(crate) struct Cluster {
     pub store: Arc<Unreliable>,

@@ -151,16 +151,27 @@ fn a_put_of_a_merge_that_was_given_up_may_land_late() {
     }
 }
 
-/// A known issue: see journal/bugs/L33.md and K5.md. The owner dies before its scrub has met the loss.
-#[test]
-#[should_panic(expected = "the later row cannot be loaded")]
-fn lost_rows_that_no_worker_has_in_memory_cost_no_later_row() {
+/// The owner dies before its scrub has met the loss.
+fn recover_without(objects: &[&str]) {
     let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
     for key in ["eearlier", "elater"] {
         cluster.write(0, key.into(), Some(vec![1]));
         cluster.checkpoint();
     }
-    block_on(cluster.store.delete("v000001-w000-e000000000001.checkpoint")).unwrap();
+    objects.iter().for_each(|name| block_on(cluster.store.delete(name)).unwrap());
     cluster.snapshots = cluster.snapshots.recovering();
-    assert!(cluster.load_newest().is_ok(), "the later row cannot be loaded");
+    assert_eq!(cluster.load_newest().expect("the later row cannot be loaded"), cluster.state);
+}
+
+#[test]
+fn lost_rows_that_no_worker_has_in_memory_cost_no_later_row() {
+    recover_without(&["v000001-w000-e000000000001.checkpoint"]);
+}
+
+/// A known issue: see journal/bugs/K5.md.
+#[test]
+#[should_panic(expected = "the later row cannot be loaded")]
+fn rows_that_are_lost_with_their_mirror_cost_no_later_row() {
+    let name = "v000001-w000-e000000000001.checkpoint";
+    recover_without(&[name, &format!("mirror-{name}")]);
 }

@@ -119,7 +119,8 @@ fn no_part_of_an_object_of_another_cluster_or_of_a_copy_is_believed() {
         cluster
     };
     let ours = run(1, 1, 100);
-    let objects = block_on(ours.store.list()).unwrap();
+    let mut objects = block_on(ours.store.list()).unwrap();
+    objects.retain(|it| it.name.starts_with('v'));
     assert_eq!(objects.len(), 3, "a merged object and two checkpoints");
     for (theirs, Listed { name, bytes }) in
         [run(2, 2, 101), run(1, 2, 101)].iter().flat_map(|it| objects.iter().map(move |o| (it, o)))
@@ -128,6 +129,9 @@ fn no_part_of_an_object_of_another_cluster_or_of_a_copy_is_believed() {
             [&ours, theirs].map(|it| block_on(it.store.get(name, Part::Last(*bytes))).unwrap());
         let put = |bytes: Bytes| block_on(ours.store.objects.put(name, bytes)).unwrap();
         put(foreign.clone());
+        let mirror = format!("mirror-{name}");
+        let their_mirror = block_on(theirs.store.get(&mirror, Part::Last(*bytes))).unwrap();
+        block_on(ours.store.objects.put(&mirror, their_mirror)).unwrap();
         assert!(
             matches!(ours.load_newest(), Err(Error::Corrupt { object, .. }) if object == *name)
         );

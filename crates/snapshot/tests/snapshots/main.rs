@@ -7,6 +7,7 @@ mod cluster;
 mod damage;
 mod expiry;
 mod identity;
+mod mirror;
 mod model;
 mod overlap;
 mod purge;

@@ -31,7 +31,7 @@ fn cluster(tuning: Tuning, values: u8) -> Cluster {
     cluster
 }
 
-fn read(store: &dyn ObjectStore, name: &str) -> Bytes {
+pub(crate) fn read(store: &dyn ObjectStore, name: &str) -> Bytes {
     block_on(store.get(name, Part::Last(u64::MAX))).unwrap()
 }
 
@@ -43,7 +43,7 @@ fn damage(store: &dyn ObjectStore, name: &str, sound: &[u8], at: impl IntoIterat
 }
 
 /// Returns whether it met damage.
-fn round(scrub: &mut Scrub) -> bool {
+pub(crate) fn round(scrub: &mut Scrub) -> bool {
     let mut met_damage = false;
     loop {
         let step = block_on(scrub.step()).unwrap();
@@ -112,7 +112,7 @@ fn a_scrub_stores_a_damaged_object_again_as_it_was() {
 
     let objects = block_on(cluster.store.list()).unwrap();
     assert!(objects.iter().any(|object| object.name.ends_with(".merged")));
-    for object in objects {
+    for object in objects.iter().filter(|it| it.name.starts_with('v')) {
         let sound = read(&cluster.store.objects, &object.name);
         let at = if sound.len() > 2_000_000 { 2_000_000 } else { 0 };
         damage(&cluster.store.objects, &object.name, &sound, [at]);

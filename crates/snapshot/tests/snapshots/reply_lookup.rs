@@ -5,7 +5,7 @@ use epochwright_snapshot::{ObjectStore, Part, Snapshots, Tuning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, retry};
+use crate::cluster::{Cluster, NO_MIRRORS, retry};
 use crate::unreliable::Traffic;
 
 const ROUNDS: usize = 300;
@@ -102,24 +102,9 @@ fn a_lost_object_costs_only_its_own_replies() {
     }
 }
 
-/// A known issue: see journal/bugs/L33.md. A partition that lacks the hashes of lost replies asks this for each new ID.
-#[test]
-#[should_panic(expected = "an ID that was never used is refused")]
-fn lost_replies_that_no_worker_has_in_memory_cost_no_new_id() {
-    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
-    for n in 0..3 {
-        cluster.write(0, [b"r", &id(n)[..]].concat(), Some(reply(n)));
-        cluster.checkpoint();
-    }
-    retry(|| cluster.store.delete("v000001-w000-e000000000002.checkpoint")).unwrap();
-    let ask = || vec![ReplyLookup { id: id(9), ..ReplyLookup::default() }];
-    let found = retry(|| cluster.writers[0].look_up_replies(ask()));
-    assert!(found.is_ok(), "an ID that was never used is refused");
-}
-
 #[test]
 fn a_lost_object_of_replies_does_not_stop_a_recovery() {
-    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    let mut cluster = Cluster::new(NO_MIRRORS, Placement::even(1, 1));
     for n in 0..3 {
         cluster.write(0, [b"r", &id(n)[..]].concat(), Some(reply(n)));
         cluster.checkpoint();

@@ -88,7 +88,8 @@ impl Room {
 
     fn is_crowded_after(&self, written: u64) -> bool {
         let total = self.usage.total + written * self.workers;
-        let copy = (self.live * self.workers).min(total);
+        let live = self.live * self.workers;
+        let copy = (live + self.usage.mirrors.min(live)).min(total);
         total > self.share(TUNING.room.crowded_percent)
             || total + copy > self.share(TUNING.room.tight_percent)
     }
@@ -150,7 +151,7 @@ mod tests {
             (1200, 0, [true, true, false]),
         ] {
             let mut room = Room::new(Some(1000), 2);
-            room.listed(Usage { total, dropped, inherited: 0 }, 0);
+            room.listed(Usage { total, dropped, ..Usage::default() }, 0);
             assert_eq!(waits(&room), expected, "{total}, {dropped}");
         }
     }
@@ -178,7 +179,7 @@ mod tests {
         let mut room = Room::new(Some(1000), 2);
         for (inherited, is_waiting) in [(300, false), (100, true), (100, false)] {
             sleep(2 * TUNING.room.cleaning_time).await;
-            room.listed(Usage { total: 780, dropped: 0, inherited }, 0);
+            room.listed(Usage { total: 780, inherited, ..Usage::default() }, 0);
             assert_eq!(room.stops_compaction(), is_waiting);
         }
     }

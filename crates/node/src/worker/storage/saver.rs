@@ -267,7 +267,7 @@ async fn compact(
                 metrics.compacted(bytes);
                 let stored = writer.state_bytes();
                 backlog.send_modify(|it| it.remove(bytes, stored));
-                room.send_modify(|it| it.wrote(bytes - job.dead_bytes()));
+                room.send_modify(|it| it.wrote(job.stored_bytes()));
                 if may_rest() {
                     rest(&backlog, || pacer(&job).after_merging(bytes, job.dead_bytes())).await;
                 }

@@ -222,10 +222,10 @@ fn a_loss_that_memory_cannot_make_good_refuses_only_its_own_ids_until_it_is_put_
     let ruin = |rig: &Rig| {
         fs::create_dir(rig.path("away")).unwrap();
         for path in objects(rig) {
-            // The manifest stays, so an audit passes.
+            // The manifest stays, so an audit passes. A mirror has no parity, and nothing of it stays.
             edit(&path, |bytes| {
                 fs::write(rig.path("away").join(path.file_name().unwrap()), &bytes).unwrap();
-                let end = bytes.windows(8).rposition(|it| it == b"EWPARITY").unwrap_or(0);
+                let end = bytes.windows(8).rposition(|it| it == b"EWPARITY").unwrap_or(bytes.len());
                 bytes[..end].fill(0);
             });
         }

@@ -2,10 +2,12 @@
 
 mod agreement;
 mod bad_calls;
+mod club;
 mod damage;
 mod diagnosis;
 mod full_log;
 mod leaks;
+mod lost_objects;
 mod outputs;
 mod poison;
 mod reads;

@@ -31,10 +31,14 @@ impl Rig {
     }
 
     pub(crate) fn start_with(workers: usize, more_options: &[&str]) -> Self {
+        Self::start_program(env!("CARGO_BIN_EXE_rogue"), workers, more_options)
+    }
+
+    pub(crate) fn start_program(program: &str, workers: usize, more_options: &[&str]) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let options = ["--workers", &workers.to_string(), "--partitions", "8", "--no-restart"];
         let options = [&options, more_options].concat();
-        let cluster = Cluster::start(env!("CARGO_BIN_EXE_rogue"), dir.path(), &options).unwrap();
+        let cluster = Cluster::start(program, dir.path(), &options).unwrap();
         Self { client: Client(cluster.manifest().gateways[0].clone()), cluster, dir }
     }
 

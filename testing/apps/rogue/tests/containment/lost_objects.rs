@@ -1,0 +1,41 @@
+//! Objects that are lost while no worker has their rows, indexes, timers and request IDs in memory.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use crate::club::{self, join, run};
+use crate::rig::{Rig, eventually};
+
+#[test]
+fn a_cluster_recovers_without_its_objects_and_then_without_its_mirrors() {
+    let mut rig = club::start();
+    let export = |rig: &Rig| {
+        let lines = run(rig, &["export", "--entity=member"]);
+        BTreeSet::from_iter(lines.lines().filter(|it| it.contains("fields")).map(String::from))
+    };
+    for loses_mirrors in [false, true] {
+        let keys = Vec::from_iter((0..40).map(|n| format!("{loses_mirrors}-{n}")));
+        let joins = Vec::from_iter(keys.iter().map(|key| join(key, key, "ada")));
+        assert!(rig.client.insist(&joins).iter().all(|reply| reply["result"] == 1));
+        let before = export(&rig);
+        rig.cluster.kill_everything().unwrap();
+        for object in fs::read_dir(rig.path("store")).unwrap().map(Result::unwrap) {
+            if object.file_name().to_str().unwrap().starts_with("mirror-") == loses_mirrors {
+                fs::remove_file(object.path()).unwrap();
+            }
+        }
+        rig.cluster.start_again(&[&club::OPTIONS[..], &["--workers", "3"]].concat()).unwrap();
+
+        let twins = Vec::from_iter(keys.iter().map(|key| join("twin", key, "ada")));
+        assert!(rig.client.insist(&twins).iter().all(|it| it["error"]["code"] == "duplicate"));
+        // Their replies may be lost, but they must not run again.
+        rig.client.attempt(&joins);
+        assert_eq!(export(&rig), before);
+        eventually("an audit to find that only replies are lost", || {
+            export(&rig);
+            let logs = String::from_iter((0..3).map(|n| rig.log(&format!("worker-{n}"))));
+            logs.contains("old replies are lost").then_some(())
+        });
+        assert_eq!(export(&rig), before);
+    }
+}
