@@ -19,5 +19,17 @@ With the sample, 70 MB get past a hung endpoint in 9 s instead of 74 s, and 96 c
 
 **Cost.** With one endpoint left, each read of a lost object lists the store. A late upload leaves the object `write-test-sample`.
 
-**Still open.** An endpoint whose listing lacks the object too is believed while no other answers. It looks exactly like the last endpoint of a store that has lost the object.
-`a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen` is expected to fail.
+## A denial that the listing repeats
+
+**Seen.** An endpoint whose listing lacked the object too was still believed, and a worker that needed the object stopped.
+
+**Cause.** It looks exactly like the last endpoint of a store that has lost the object, and all readers got the same answer.
+
+**Fix.** They need not. A worker that would stop cannot go on in either case, so it loses nothing by waiting. The reads whose failure stops a worker now take only two endpoints' word (`sceptical.rs`): the claim, the manifests, and a recovery's load.
+The others go on as before, since they only answer `retry`, try again later, or fail a command. With [mirrors](L33.md#mirrors), the denial of a single object does not even delay a load.
+
+**Test.** `a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen` was expected to fail, and now reads as a recovery does. `no_worker_stops_for_one_endpoints_denial_while_the_other_is_late` runs real workers, and fails without the fix.
+
+**Cost.** If an object and its mirror are really lost while only one of several endpoints answers, the workers wait and name the object, instead of stopping.
+
+**Limits.** The replay after a crash of a release that recorded no outputs fetches large values as calls do. A denial that a listing repeats still stops it, until the worker is started again.

@@ -55,9 +55,10 @@ impl Snapshots {
     /// stored or deleted.
     pub async fn check_claim(&self, ours: Secret) -> Result<(), Error> {
         match self.compare_claim(ours, MAX_DAMAGED_DIGITS).await {
-            Err(lost @ (Error::Missing { .. } | Error::Corrupt { .. })) => {
+            Err(lost @ (Error::Missing { .. } | Error::Doubted { .. } | Error::Corrupt { .. })) => {
                 let mirrored = self.compare(&mirror_of(OBJECT), ours, 0).await;
-                mirrored.map_err(|it| if it.is_transient() { it } else { lost })
+                mirrored
+                    .map_err(|it| if it.is_transient() && !lost.is_transient() { it } else { lost })
             }
             checked => checked,
         }

@@ -20,6 +20,11 @@ pub trait ObjectStore: Send + Sync + 'static {
     /// Returns as much of `part` as the object has, or [`Error::Missing`].
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error>;
 
+    /// The same, but if the store has several endpoints, only two together can say that an object is missing.
+    async fn get_confirmed(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        self.get(name, part).await
+    }
+
     /// Every object, in any order.
     async fn list(&self) -> Result<Vec<Listed>, Error>;
 

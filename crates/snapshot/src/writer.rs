@@ -14,7 +14,7 @@ use crate::name::{ObjectName, Origin, Salt};
 use crate::policy::Policy;
 use crate::reply_lookup::Cache;
 use crate::segment::{Segment, SegmentWriter};
-use crate::{Error, Snapshots};
+use crate::{Error, Sceptical, Snapshots};
 
 /// Writes checkpoints and plans compactions. When the view ends, drop it and everything that came
 /// from it.
@@ -71,7 +71,7 @@ impl Snapshots {
         let manifest = match from {
             Some(checkpoint) => {
                 assert!(checkpoint.view.number < view.number, "a view is taken up only once");
-                self.inherit(checkpoint, &owned).await?
+                self.through(Sceptical).inherit(checkpoint, &owned).await?
             }
             None => {
                 let partitions = owned.into_iter().map(|id| (id, Stacks::new())).collect();

@@ -7,6 +7,7 @@
 //! Data is given up if its object is missing. So that answer counts only once the other gateways have
 //! agreed, have failed, or are late. If none has agreed, a listing must, or else it is only
 //! [`Error::Doubted`]. A request for the last byte only asks whether an object is there, and takes any denial.
+//! A reader that would stop a worker is [`Sceptical`](crate::Sceptical), and takes no listing's word.
 //!
 //! The hedge delay adapts to the store's recent latency. Otherwise a busy store would get every
 //! request once for each gateway, and would stay busy. A gateway that has not answered since it was
@@ -431,7 +432,7 @@ impl ObjectStore for Failover {
         .await
     }
 
-    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+    async fn get_confirmed(&self, name: &str, part: Part) -> Result<Bytes, Error> {
         let _permit = self.reads.acquire().await.expect("the semaphore is never closed");
         let range = part.within(u64::MAX);
         let sample: Sample =
@@ -439,7 +440,11 @@ impl ObjectStore for Failover {
         let download = Transfer { bytes: range.end - range.start, unseen: Duration::ZERO, sample };
         let read = self.hedged_transfer(download, |it| it.store.get(name, part.clone())).await;
         self.is_claimed.fetch_or(name == claim::OBJECT && read.is_ok(), Ordering::Relaxed);
-        match read {
+        read
+    }
+
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        match self.get_confirmed(name, part.clone()).await {
             Err(error @ Error::Doubted { .. })
                 if part == Part::Last(1) || self.is_unlisted(name).await =>
             {
@@ -817,16 +822,14 @@ mod tests {
         assert!(is_doubted("b").await);
     }
 
-    /// A known issue: see journal/bugs/K45.md.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "one gateway's denial was believed")]
     async fn a_wrong_denial_is_doubted_while_the_other_gateways_are_frozen() {
         let whole = Arc::<MemoryStore>::default();
         whole.put("a", "1".into()).await.unwrap();
         let fakes = [Fake(Arc::default(), SOUND), Fake(whole.clone(), FROZEN), Fake(whole, FROZEN)];
         let store =
             Failover::new(fakes.map(Arc::new).map(|it| (it.clone() as _, it as _)).to_vec());
-        let error = store.get("a", Part::Last(9)).await.unwrap_err();
+        let error = crate::Sceptical(Arc::new(store)).get("a", Part::Last(9)).await.unwrap_err();
         assert!(error.is_transient(), "one gateway's denial was believed");
     }
 

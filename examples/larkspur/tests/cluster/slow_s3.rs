@@ -26,6 +26,8 @@ pub(crate) struct SlowS3 {
 struct Bucket {
     objects: BTreeMap<String, Bytes>,
     delay: Option<Delay>,
+    /// It denies every snapshot, and leaves them out of its listings.
+    liar: Option<usize>,
 }
 
 impl SlowS3 {
@@ -44,6 +46,14 @@ impl SlowS3 {
 
     pub(crate) fn address(&self, endpoint: usize) -> String {
         format!("s3://bucket?endpoint=http://{}", self.endpoints[endpoint])
+    }
+
+    pub(crate) fn address_of_pair(&self) -> String {
+        format!("{},http://{}", self.address(0), self.endpoints[1])
+    }
+
+    pub(crate) fn make_liar(&self, endpoint: usize) {
+        self.bucket.lock().unwrap().liar = Some(endpoint);
     }
 
     pub(crate) fn put(&self, name: String, object: Bytes) {
@@ -66,7 +76,12 @@ async fn serve(
     let name = uri.path().strip_prefix("/bucket/").unwrap_or_default();
     let delay = bucket.lock().unwrap().delay;
     tokio::time::sleep(delay.map_or(Duration::ZERO, |delay| delay(endpoint, name))).await;
-    let objects = &mut bucket.lock().unwrap().objects;
+    let (Bucket { objects, liar, .. }, mut shown) = (&mut *bucket.lock().unwrap(), None);
+    if *liar == Some(endpoint) && method == Method::GET {
+        let others = objects.iter().filter(|(name, _)| !name.contains('.'));
+        shown = Some(others.map(|(name, object)| (name.clone(), object.clone())).collect());
+    }
+    let objects = shown.as_mut().unwrap_or(objects);
     let answer = match method {
         Method::PUT => {
             objects.insert(name.into(), body);

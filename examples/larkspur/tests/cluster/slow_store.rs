@@ -51,10 +51,14 @@ impl Site {
 
     /// Their steps are slow, so that the epochs take most of the time.
     fn start_workers(&mut self) {
+        self.start_workers_at(SlowS3::address);
+    }
+
+    fn start_workers_at(&mut self, address: fn(&SlowS3, usize) -> String) {
         for (number, worker) in self.cluster.manifest().with_role(Role::Worker).enumerate() {
             let mut words = worker.command.clone();
             let store = words.iter().position(|word| word == "--store").unwrap() + 1;
-            words[store] = self.s3.address(number);
+            words[store] = address(&self.s3, number);
             let mut command = Command::new(&words[0]);
             command.args(&words[1..]).args(["--step-delay", "20ms"]);
             command.envs(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "test")));
@@ -169,4 +173,19 @@ fn a_worker_whose_parts_alone_hang_is_evicted_although_it_passes_every_test() {
     }));
     site.deposit_until_saved();
     assert!(evicted_alive(&site.cluster).contains(&"worker-1".into()));
+}
+
+#[test]
+#[ignore = "slow: the sound endpoint is late for 20 s"]
+fn no_worker_stops_for_one_endpoints_denial_while_the_other_is_late() {
+    let mut site = Site::start();
+    site.kill_workers();
+    site.s3.make_liar(0);
+    site.s3.delay(Some(|endpoint, _| Duration::from_secs(if endpoint == 1 { 10 } else { 0 })));
+    site.start_workers_at(|s3, _| s3.address_of_pair());
+    std::thread::sleep(Duration::from_secs(20));
+    assert!(site.workers.iter_mut().all(|worker| worker.try_wait().unwrap().is_none()));
+    site.s3.delay(None);
+    site.deposit();
+    assert_eq!(site.client.commit("sum", "wallet/ada/get", "")["balance"], site.deposits);
 }

@@ -18,7 +18,9 @@ use epochwright_engine::{
     Absent, Application, Changes, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
 };
-use epochwright_snapshot::{Error, Insistent, LoadProgress, ObjectStore, Snapshots, TokioSpawner};
+use epochwright_snapshot::{
+    Error, Insistent, LoadProgress, ObjectStore, Sceptical, Snapshots, TokioSpawner,
+};
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
@@ -109,7 +111,7 @@ impl Storage {
     }
 
     pub(super) fn inspect(&self, secret: Secret) {
-        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
+        let (snapshots, retry) = (self.snapshots.snapshots.through(Sceptical), self.retry);
         self.inbox.detach(|inbox| async move {
             let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
             inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
@@ -213,7 +215,7 @@ impl Storage {
         let (mut snapshots, retry) = (self.snapshots.clone(), self.retry);
         snapshots.snapshots = match rate {
             Some(rate) => snapshots.snapshots.through(|store| PacedStore::new(store, rate)),
-            None => snapshots.snapshots.recovering(),
+            None => snapshots.snapshots.through(Sceptical).recovering(),
         };
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
@@ -331,7 +333,8 @@ struct VerifiedSnapshots {
 impl VerifiedSnapshots {
     async fn get(&self, view: &View) -> Result<&Snapshots, Error> {
         let ours = view.secret;
-        let check = || async { self.snapshots.check_claim(ours).await.map(|()| ours) };
+        let check =
+            || async { self.snapshots.through(Sceptical).check_claim(ours).await.map(|()| ours) };
         match *self.checked.get_or_try_init(check).await? {
             theirs if theirs == ours => Ok(&self.snapshots),
             theirs => Err(Error::Foreign { ours, theirs }),
