@@ -53,5 +53,18 @@ With both changes the case held in one run of four minutes, on a debug build and
 
 **Limits.** Live data of more than about 40% of the limit leaves no room to merge it.
 
-**Still open.** Input stops only between epochs, and nothing bounds what one epoch writes. So such batches can still pass the limit. A store with more room then frees itself, but the bundled Ceph would stay full.
-The fix to try is a budget of written bytes for each epoch. `testing/known-bugs/one-epoch-passes-the-store-limit.py` is expected to fail.
+## Bounding one epoch
+
+**Seen.** Input stopped only between epochs, and nothing bounded what one epoch wrote. Deferred calls also went on writing after input had stopped. So such batches still passed the limit.
+
+**Fix.** If the store's size is known, each worker lets runs and checks write half of its share of unsaved bytes in an epoch, and nothing while input waits for room (`crates/engine/src/commit/write_room.rs`). Younger transactions are deferred, as for a spent time budget. The oldest always finishes.
+Only what a call writes beyond twice its arguments counts, and only from 512 bytes on. Input bounds the rest, and a deferred call's arguments are stored again in each epoch.
+
+We had planned to carry the budget in the cut. That is not needed, since the plan already records who waited. So no format changes, and old logs replay as before.
+
+**Test.** `no_epoch_takes_the_store_past_its_limit` is the former script on real workers, and samples the store every 20 ms. The store held up to 102 of 128 MiB, and passed the limit without the fix. `an_epoch_writes_little_more_than_the_store_has_room_for` also replays.
+The case on the real Ceph had been dropped for a weaker one on a folder. It is back as `rewriting_never_leaves_the_bundled_ceph_full`, with the same load and the same 30 s.
+
+**Cost.** Only a run shows what a call writes, so one that waits runs again in each epoch, within its time budget, and gets `retry` after 128. With live data at 30% of the limit, such batches committed about 8 MB in each round of compaction and clean-up, which took 4 to 10 s. Without `--store-limit`, nothing changes.
+
+**Limits.** One transaction may write 64 MiB whatever the limit is, so a store must have that much to spare for each worker.

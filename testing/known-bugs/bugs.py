@@ -13,7 +13,6 @@ class Bug:
 
 
 BUGS = [
-    Bug("H34", "one-epoch-passes-the-store-limit.py", is_intermittent=True),
     Bug("L10", "own-kafka-trusts-an-old-disk.py"),
     Bug("L10", "replica-goes-back-with-its-memory.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),

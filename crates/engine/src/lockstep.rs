@@ -25,6 +25,7 @@ pub struct Input {
     pub continues_burst: bool,
     pub is_full: bool,
     pub huge_write_bytes: Option<usize>,
+    pub write_limit: Option<usize>,
 }
 
 /// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
@@ -87,6 +88,7 @@ impl Lockstep {
                 timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));
+            input.write_limit.inspect(|bytes| engine.limit_writes(*bytes));
             watch(me, outboxes.last());
         }
         loop {

@@ -254,6 +254,7 @@ struct Cluster {
     calls: u64,
     is_full: bool,
     huge_write_bytes: Option<usize>,
+    write_limit: Option<usize>,
 }
 
 fn engines(workers: u16) -> Lockstep {
@@ -294,6 +295,7 @@ impl Cluster {
             calls: 0,
             is_full: false,
             huge_write_bytes: None,
+            write_limit: None,
         }
     }
 
@@ -306,6 +308,7 @@ impl Cluster {
             decisions,
             is_full: self.is_full,
             huge_write_bytes: self.huge_write_bytes,
+            write_limit: self.write_limit,
             ..Input::default()
         };
         let reports = self.engines.run(&input);
@@ -577,6 +580,29 @@ fn an_owner_takes_one_huge_write_in_an_epoch_from_all_lanes_together() {
             }
         }
         assert!(finished.values().eq(["0"; 36]), "{finished:?}");
+        cluster.replay(2);
+    }
+}
+
+#[test]
+fn an_epoch_writes_little_more_than_the_store_has_room_for() {
+    for workers in [1, 3] {
+        let mut cluster = Cluster::new(workers);
+        let keys = Vec::from_iter((0..90).map(|n| format!("root{n}")));
+        let mut calls = Some(batch(keys.iter().enumerate().map(|(n, key)| match n % 9 {
+            0 => (key.clone(), &**key, "write_elsewhere", n.to_string()),
+            _ => (key.clone(), &**key, "write", "100000".into()),
+        })));
+        cluster.write_limit = Some(0);
+        assert!((0..3).all(|_| answers(&cluster.epoch(calls.take())).is_empty()));
+        cluster.write_limit = Some(250_000);
+        let mut finished = BTreeMap::new();
+        for _ in 0..60 {
+            let some = answers(&cluster.epoch(None));
+            assert!(some.len() <= 3 * usize::from(workers), "{} on {workers}", some.len());
+            finished.extend(some);
+        }
+        assert!(finished.values().eq(["0"; 90]), "{finished:?}");
         cluster.replay(2);
     }
 }

@@ -63,6 +63,7 @@ mod serial;
 mod serial_footprints;
 mod topics;
 mod visits;
+mod write_room;
 
 use attempt::SecondDryRun;
 pub(crate) use attempt::{Attempt, Status};
@@ -85,6 +86,7 @@ use serial::Serial;
 pub(crate) use serial_footprints::SerialFootprints;
 pub(crate) use topics::Emitter;
 use visits::PackedVisit;
+pub(crate) use write_room::WriteRoom;
 
 use crate::model::encoding::append;
 use crate::model::extent::CopyExtent;

@@ -13,6 +13,7 @@ use super::policy::DeferReason;
 use super::visits::{
     Arena, LocalTransaction, PackedVisit, RemoteVisit, Sent, VisitHeader, allowance,
 };
+use super::write_room::Writer;
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
@@ -109,10 +110,11 @@ impl Optimistic {
             attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;
         }
+        let writer = Writer::run(&attempt.transaction);
         let reason = match budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)) {
             Err(cause) => DeferReason::Failed(cause),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
-                Ok(run) if cx.policy.holds_back(run.removed_bytes(), run.output) => {
+                Ok(run) if cx.policy.holds_back(writer, run.removed_bytes(), run.output) => {
                     attempt.learn(run, None, &mut MissingInput::default(), cx);
                     DeferReason::Failed(Cause::Busy)
                 }

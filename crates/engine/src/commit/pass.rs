@@ -14,6 +14,7 @@ use super::failures::Failures;
 use super::groups::{Groups, Unpacked};
 use super::policy::DeferReason;
 use super::visits::{Arena, LocalTransaction, RemoteVisit, Visit, VisitHeader, allowance};
+use super::write_room::Writer;
 use super::{Message, Status};
 use crate::commit::Context;
 use crate::model::key::{EntityKey, KeyMap};
@@ -285,6 +286,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         state.charge(key.hash(), Work::Check);
         (stats.checks, visit.was_run) = (stats.checks + 1, true);
         stats.call_time += took * u32::from(!header.order.is_timer());
+        let (writer, removed) = (Writer::check(header.order, trace), copy.removed_bytes);
         match verdict {
             Verdict::Interrupted => VisitResult::Fails(Cause::TooLong),
             _ if size >> header.allowance > 0 => VisitResult::Fails(Cause::Conflict),
@@ -293,7 +295,7 @@ impl<'a, 'b> Pass<'a, 'b> {
                 visit.validated = Some((before, before));
                 VisitResult::Aborts(abort, tick)
             }
-            Verdict::Same if self.cx.policy.holds_back(copy.removed_bytes, output) => {
+            Verdict::Same if self.cx.policy.holds_back(writer, removed, output) => {
                 VisitResult::Fails(Cause::Busy)
             }
             // In the serial lane it waits without running again.

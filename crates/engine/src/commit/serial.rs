@@ -16,6 +16,7 @@ use super::attempt::{MissingInput, Scratch, dry_run_again};
 use super::budget::Budget;
 use super::copies::Copies;
 use super::policy::{self, DeferReason};
+use super::write_room::Writer;
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
@@ -235,7 +236,9 @@ impl Serial {
         }
         let lacks_room = is_large_removal
             && (cx.directives.sublanes.is_divided() || self.removed_bytes + removed > run.limit);
-        if lacks_room || cx.policy.holds_back(removed, run.output) {
+        if lacks_room
+            || cx.policy.holds_back(Writer::run(&attempt.transaction), removed, run.output)
+        {
             attempt.learn(run, None, &mut MissingInput::default(), cx);
             attempt.defer_or_shed(DeferReason::Failed(Cause::Busy), cx);
             return None;

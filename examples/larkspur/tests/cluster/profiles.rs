@@ -1,11 +1,12 @@
 //! Large fields: what they cost a purchase, and that they survive everything byte for byte.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use epochwright_engine::testing::SeededRng;
 use epochwright_infra::Cluster;
+use epochwright_local::http_client;
 use serde_json::json;
 
 use crate::client::{Client, eventually};
@@ -162,4 +163,46 @@ fn rewriting_never_takes_the_store_past_its_limit() {
     println!("the store held up to {most} MiB");
     assert!(most < 200);
     wallets.verify(&cluster);
+}
+
+/// It writes each of 2,400 profiles of 190 kB five times, or as many as it can in four minutes.
+#[test]
+#[ignore = "slow: runs Ceph, and rewrites 450 MB in a store of 1 GiB"]
+fn rewriting_never_leaves_the_bundled_ceph_full() {
+    let options =
+        ["--replicated", "--no-restart", "--workers=1", "--partitions=16", "--store-gib=1"];
+    let (began, (_dir, cluster)) = (Instant::now(), start(&options));
+    let (client, rng) = (Client::of(&cluster, 0), &mut SeededRng(1));
+    let digits = Vec::from_iter(('A'..='Z').chain('a'..='z').chain('0'..='9').chain(['+', '/']));
+    let profiles =
+        [(); 61].map(|()| String::from_iter((0..253_336).map(|_| digits[rng.below(64) as usize])));
+    let (mut ids, mut written, mut last_write) = (0.., 0, 0);
+    let (mut saved, mut saved_at, mut longest) = (0, Instant::now(), Duration::ZERO);
+    while began.elapsed() < Duration::from_secs(240) && (written < 12_000 || saved < last_write) {
+        let lines = (written..12_000).take(32).zip(&mut ids).map(|(n, id): (usize, u64)| {
+            let (key, args) = (format!("p{}", n % 2400), json!({"profile": profiles[n % 61]}));
+            let call = json!({
+                "id": id.to_string(), "entity": "wallet", "key": key, "function": "set_profile", "args": args
+            });
+            format!("{call}\n")
+        });
+        let url = format!("{}/v1/batch", cluster.manifest().gateways[0]);
+        let request = http_client(Duration::from_secs(10)).post(url).body(String::from_iter(lines));
+        let replies = request.send().and_then(|it| it.text()).unwrap_or_default();
+        for reply in replies.lines().flat_map(str::parse::<serde_json::Value>) {
+            written += usize::from(reply["outcome"] == "committed");
+            last_write = last_write.max(reply["position"][0].as_u64().unwrap_or(0));
+        }
+        let epoch = client.get("/v1/status").body["checkpoint_epoch"].as_u64().unwrap_or(saved);
+        if epoch != saved {
+            (saved, saved_at) = (epoch, Instant::now());
+        }
+        longest = longest.max(saved_at.elapsed());
+        assert!(longest.as_secs() <= 30, "checkpoints have stopped after {written} profiles");
+    }
+    println!(
+        "{written} profiles in {:?}, with at most {longest:?} between checkpoints",
+        began.elapsed()
+    );
+    assert!(written > 2400, "nothing was rewritten");
 }

@@ -27,8 +27,6 @@ const CATCH_UP_DIVISOR: u32 = 4;
 /// or of any worker's [`unsaved_bytes`](crate::worker::Settings::unsaved_bytes) is used. The rest is for an
 /// outage of the store. `journal/checkpoints-by-work.md` has the measurements.
 const CHECKPOINT_DIVISOR: u32 = 8;
-/// All workers' unsaved writes may take this fraction of the store, so that they fit once input has stopped.
-const STORE_DIVISOR: u64 = 16;
 /// A checkpoint is also due after this many epochs, since every worker holds their cuts. An idle cluster runs fewer.
 const CHECKPOINT_EPOCHS: u32 = 500;
 /// Changes wait for a checkpoint at most this fraction of the view's age.
@@ -162,8 +160,8 @@ impl CheckpointSchedule {
         let share = backlog.output_bytes / u64::from(workers.min(REDOING_WORKERS));
         let is_redone_in_time =
             cx.history.can_be_followed() && share < settings.unsaved_output_bytes;
-        let room = settings.store_bytes.map(|it| it / STORE_DIVISOR / u64::from(workers));
-        cx.engine.unsaved_bytes() > settings.unsaved_bytes.min(room.unwrap_or(u64::MAX) as usize)
+        let room = settings.store_room(workers).unwrap_or(usize::MAX);
+        cx.engine.unsaved_bytes() > settings.unsaved_bytes.min(room)
             || backlog.cut_bytes > settings.unsaved_cut_bytes
             || (!is_redone_in_time && self.has_run_too_long(settings))
     }
