@@ -152,6 +152,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W98](W98.md) | A call that computes between its guesses was set aside | fixed |
 | [W96](W96.md) | `accept-loss` missed most partitions of a moved topic | fixed |
 | [W97](W97.md) | After one accepted loss, a loss of older events was silent | fixed |
+| [W99](W99.md) | A purge succeeded while a stuck job held a deleted key | fixed |
 
 ## Security
 
@@ -209,7 +210,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H31](H31.md) | One broker that served a damaged record stopped the workers | fixed |
 | [H32](H32.md) | One damaged file kept all three brokers waiting | fixed |
 | [H33](H33.md) | A damaged large value that a replay needs stopped the cluster | fixed |
-| [H34](H34.md) | A Ceph that was full of garbage stayed full | partly fixed |
+| [H34](H34.md) | A Ceph that was full of garbage stayed full | fixed |
 | [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
 | [H36](H36.md) | A power cut emptied new certificates | fixed |
 | [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |
@@ -356,7 +357,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
 | [K43](K43.md) | A late checkpoint makes the next one larger | fixed |
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | fixed |
-| [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | partly fixed |
+| [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | fixed |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | fixed |
 | [K47](K47.md) | A very slow conversion, or a huge note of an index | fixed |
 | [K48](K48.md) | A log or store that is flaky for everyone can get a worker evicted | partly fixed |

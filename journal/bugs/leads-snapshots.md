@@ -10,7 +10,7 @@
 | The fix for L33 needs the IDs of large values, which old snapshots may lack. | Ruled out by reading. Format 10, the oldest that is read, has them, and a stack of IDs stays in the manifest when it is empty. |
 | Other commands may fail beside themselves. | Nothing found. `examples/larkspur/tests/cluster/overlap.rs` freezes `export`, `purge`, `drain`, `confirm-time` and `import` at each write to the log or a gateway, and runs `credentials`, `token` and `scale` several times at once. It does not cover `accept-loss`, or the commands that make one request to a gateway. |
 | `with_credentials_the_bundled_store_shuts_strangers_out` once failed in its first start. | Not reproduced: 26 such starts with fresh keys, on a loaded machine, all succeeded. The cause is not known. [K22](K22.md) has the likeliest one. |
-| A purge leaves the key of a deleted entity in its stuck job. | Confirmed. An unfinished job is live data, as an unfinished action is. The guide named only the action, and now names both. |
+| A purge leaves the key of a deleted entity in its stuck job. | Confirmed: [W99](W99.md). |
 | `purge` can succeed while replies are lost. | By reading, it rightly does. Merged replies that never expire hold nothing to erase, so a purge does not read them. The documents now say "can fail". |
 | An evicted worker logs that compaction skips an object, although nothing is lost. | Not reproduced. By reading, the next view has cleaned that object away, and only the message is wrong. |
 | A stale recovery's load takes cleaned replies for lost ones. | Not reproduced. Clean-up passes a checkpoint only after a newer one, which needs every member's part, and such a load is cancelled once its worker reads of that. We did not rule it out for a worker that is evicted and cut off meanwhile. It would cost only `retry`. |

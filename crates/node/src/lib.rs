@@ -18,6 +18,7 @@ mod extension;
 mod function_table;
 mod health;
 mod heap;
+mod held_keys;
 mod indexes;
 mod intake;
 mod jobs;

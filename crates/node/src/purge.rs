@@ -52,6 +52,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
             topics.push(drop_events(cluster, option).await?);
         }
         let swept = crate::indexes::await_stale(cluster, &snapshots).await;
+        let released = crate::held_keys::await_release(cluster, &snapshots).await;
         let (mut checkpoint, mut lease) = cluster.fresh_checkpoint().await?;
         // The rest of the purge may mend a damaged object that has stopped this.
         let mut erased = Ok(());
@@ -86,7 +87,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
             checked.with_context(|| format!("cannot erase the dropped events of `{topic}`"))?;
         }
         erased.context("cannot erase the data that upgrades have left; run `purge` again")?;
-        expired?;
+        expired.and(released)?;
         swept.context("cannot tell that no index holds deleted data; run `purge` again")?;
         eprintln!("The purge took {:.1?}.", began.elapsed());
         println!("{}", position_line(&checkpoint));

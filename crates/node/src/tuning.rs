@@ -384,6 +384,8 @@ pub(crate) struct RemoteTuning {
     /// A purge that has made no progress for this long looks for damage. That reads the store a second
     /// time, so it is longer than a usual merge and the checkpoint that records it.
     pub(crate) purge_stall: Duration,
+    /// How long a purge waits for the jobs and actions that hold deleted keys. It covers an attempt's usual timeout.
+    pub(crate) holder_wait: Duration,
     /// How many partitions a purge holds in memory while it looks for data that upgrades have left.
     pub(crate) scanned_partitions: usize,
     /// The pause after each record that erases some of that, which leaves the workers time for calls.
@@ -674,6 +676,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         retry_pause: Duration::from_millis(250),
         progress_interval: Duration::from_secs(2),
         purge_stall: Duration::from_secs(10),
+        holder_wait: Duration::from_secs(60),
         scanned_partitions: 4,
         erasure_pause: Duration::from_millis(10),
         export_bytes: 128 << 20,

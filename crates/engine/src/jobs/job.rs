@@ -17,8 +17,6 @@ use crate::{Scope, Stop};
 /// In microseconds: the pause after a step that had nothing to read, and that between two watches.
 const IDLE_STEP_GAP: u64 = 5_000;
 const WATCH_GAP: u64 = 1_000_000;
-/// A job is stuck once so many steps in a row have aborted.
-const MAX_FAILED_STEPS: u32 = 5;
 
 pub(super) struct Job<'a> {
     pub(super) layer: &'a Layer,
@@ -132,7 +130,7 @@ impl<'a> Job<'a> {
         let progress = &mut self.record.progress;
         progress.failed_steps += 1;
         progress.pace.note_failure();
-        if progress.failed_steps < MAX_FAILED_STEPS { self.resume() } else { self.save() }
+        if progress.is_stuck_if_broken() { self.save() } else { self.resume() }
     }
 
     pub(super) fn finish(self) -> Result<(), Stop> {
@@ -173,8 +171,7 @@ impl<'a> Job<'a> {
 
     /// Why it is stuck, if it is.
     fn stuck(&mut self) -> Result<Option<String>, Stop> {
-        let Progress { is_over, failed_steps, .. } = self.record.progress;
-        Ok(text_field(self.scope, BROKEN)?.filter(|_| is_over || failed_steps >= MAX_FAILED_STEPS))
+        Ok(text_field(self.scope, BROKEN)?.filter(|_| self.record.progress.is_stuck_if_broken()))
     }
 
     fn check_stuck(&mut self) -> Result<(), Stop> {

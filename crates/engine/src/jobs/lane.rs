@@ -15,6 +15,7 @@ use crate::actions::layer::{Layer, json, read};
 use crate::actions::store::{entry, first};
 use crate::model::failed_timer::{Error, Report, TOPIC, Target};
 use crate::model::job::{ABORTED, BROKEN, COMMITTED, ERROR, JobCall, decode_count};
+use crate::model::row::Row;
 use crate::model::timer::TIMERS;
 use crate::{FieldId, Invocation, Scope, Stop, limits};
 
@@ -46,6 +47,15 @@ fn seen_key(key: &str) -> Cow<'_, [u8]> {
         return key.as_bytes().into();
     }
     [&[0xff][..], blake3::hash(key.as_bytes()).as_bytes()].concat().into()
+}
+
+/// The type that a lane calls, and the keys that it holds.
+pub(crate) fn found_keys(lane: &Row) -> Option<(String, Vec<&str>)> {
+    let call: JobCall = read(lane.entries(CALL).next()?.1).ok()?;
+    let decode = |(_, batch)| postcard::from_bytes::<Vec<&str>>(batch).expect("`take` wrote it");
+    let seen = lane.entries(SEEN).filter_map(|(key, _)| str::from_utf8(key).ok());
+    let keys = lane.entries(INBOX).flat_map(decode).chain(seen);
+    Some((call.entity, keys.filter(|key| !key.is_empty()).collect()))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -27,6 +27,8 @@ pub(crate) const BROKEN: FieldId = FieldId::named("\0broken");
 
 /// So that it is a small field, which every copy of the entity has.
 const ERROR_BYTES: usize = 200;
+/// A job is stuck once so many steps in a row have aborted.
+const MAX_FAILED_STEPS: u32 = 5;
 
 /// The fields that change because one timer has run. `count` reads a present count.
 pub(crate) fn tally(
@@ -125,6 +127,13 @@ pub(crate) struct Pace {
     /// When the window was last set, and how many keys were done by then.
     pub(crate) set_at: u64,
     pub(crate) done_then: u64,
+}
+
+impl Progress {
+    /// Whether nothing sets the job's own timer again after an abort.
+    pub(crate) fn is_stuck_if_broken(&self) -> bool {
+        self.is_over || self.failed_steps >= MAX_FAILED_STEPS
+    }
 }
 
 impl Counts {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::Catalog;
 use crate::model::application::live_types;
-use crate::model::key::{EntityKey, KeyHead};
+use crate::model::key::{EntityKey, KeyHead, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, VALUE_ID};
 use crate::model::timer::{TIMERS, Timer};
 use crate::{Application, FieldId, Partition, PartitionId, Placement, Secret, StoredEntity};
@@ -27,6 +27,11 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// All entities of one type, without their large values.
+    pub(crate) fn of_type(tag: TypeTag) -> Self {
+        Self { prefix: tag.into(), keys: None, exceptions: BTreeSet::new(), has_values: false }
+    }
+
     /// The same entities, with only the lengths of their large values.
     #[must_use]
     pub fn without_values(self) -> Self {

@@ -18,6 +18,7 @@ pub struct Member {
     #[field(unique)]
     email: String,
     visits: u64,
+    diary: String,
     friends: SortedMap<String, ()>,
 }
 
@@ -47,6 +48,10 @@ impl Member {
 
     pub fn welcome(&mut self) {
         self.start(greet());
+    }
+
+    pub fn scribble(&mut self) {
+        self.diary = format!("{:10}", self.visit()).repeat(100_000);
     }
 
     pub fn leave(&mut self) {

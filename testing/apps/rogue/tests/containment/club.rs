@@ -8,8 +8,8 @@ use crate::rig::Rig;
 
 pub(crate) const OPTIONS: [&str; 2] = ["--runners", "0"];
 
-pub(crate) fn start() -> Rig {
-    Rig::start_program(env!("CARGO_BIN_EXE_club"), 2, &OPTIONS)
+pub(crate) fn start(environment: &[(&str, &str)]) -> Rig {
+    Rig::start_program(env!("CARGO_BIN_EXE_club"), 2, &OPTIONS, environment)
 }
 
 pub(crate) fn line(id: &str, key: &str, function: &str, args: Value) -> Value {

@@ -8,7 +8,7 @@ use crate::rig::{Rig, eventually};
 
 #[test]
 fn a_cluster_recovers_without_its_objects_and_then_without_its_mirrors() {
-    let mut rig = club::start();
+    let mut rig = club::start(&[]);
     let export = |rig: &Rig| {
         let lines = run(rig, &["export", "--entity=member"]);
         BTreeSet::from_iter(lines.lines().filter(|it| it.contains("fields")).map(String::from))

@@ -31,14 +31,19 @@ impl Rig {
     }
 
     pub(crate) fn start_with(workers: usize, more_options: &[&str]) -> Self {
-        Self::start_program(env!("CARGO_BIN_EXE_rogue"), workers, more_options)
+        Self::start_program(env!("CARGO_BIN_EXE_rogue"), workers, more_options, &[])
     }
 
-    pub(crate) fn start_program(program: &str, workers: usize, more_options: &[&str]) -> Self {
+    pub(crate) fn start_program(
+        program: &str,
+        workers: usize,
+        more_options: &[&str],
+        environment: &[(&str, &str)],
+    ) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let options = ["--workers", &workers.to_string(), "--partitions", "8", "--no-restart"];
         let options = [&options, more_options].concat();
-        let cluster = Cluster::start(program, dir.path(), &options).unwrap();
+        let cluster = Cluster::start_with(program, dir.path(), &options, environment).unwrap();
         Self { client: Client(cluster.manifest().gateways[0].clone()), cluster, dir }
     }
 

@@ -1,0 +1,56 @@
+//! A purge cannot erase the key of a deleted entity from unfinished work, so it must not succeed.
+
+use serde_json::{Value, json};
+
+use crate::club::{self, command, join, line, run};
+use crate::rig::{Rig, eventually};
+
+fn call(rig: &Rig, key: &str, function: &str) {
+    let reply = rig.client.insist(&[line(&format!("{function} {key}"), key, function, json!({}))]);
+    assert_eq!(reply[0]["outcome"], "committed");
+}
+
+fn refusal(rig: &Rig) -> String {
+    let purge = command(rig, &["purge"]);
+    assert!(!purge.status.success() && purge.stdout.is_empty(), "{purge:?}");
+    String::from_utf8(purge.stderr).unwrap()
+}
+
+/// Ada starts a job that calls Bo.
+fn stuck_job(rig: &Rig) -> String {
+    rig.client.insist(&[join("ada", "a", "bo"), join("bo", "b", "ada")]);
+    call(rig, "ada", "invite");
+    eventually("a stuck job", || {
+        let job: Value = run(rig, &["jobs", "list"]).parse().ok()?;
+        (job["state"] == "stuck").then(|| job["id"].as_str().unwrap().into())
+    })
+}
+
+#[test]
+fn a_purge_names_the_job_of_an_entity_that_was_deleted_and_has_returned() {
+    let rig = club::start(&[]);
+    let job = stuck_job(&rig);
+    call(&rig, "ada", "leave");
+    call(&rig, "ada", "visit");
+    assert!(refusal(&rig).contains(&job));
+    // The command's own ID expires, and the purge would wait for that.
+    let mut give_up = line("give up", "all", "give_up", json!({"id": job}));
+    give_up["entity"] = "$jobs".into();
+    assert_eq!(rig.client.insist(&[give_up])[0]["outcome"], "committed");
+    run(&rig, &["purge"]);
+}
+
+#[test]
+fn a_purge_names_a_job_and_an_action_only_once_their_entity_is_deleted() {
+    let rig = club::start(&[]);
+    let job = stuck_job(&rig);
+    call(&rig, "ada", "welcome");
+    run(&rig, &["purge"]);
+    call(&rig, "ada", "leave");
+    let (action, refusal): (Value, _) =
+        (run(&rig, &["actions", "list"]).parse().unwrap(), refusal(&rig));
+    assert!(
+        refusal.contains(&job) && refusal.contains(action["id"].as_str().unwrap()),
+        "{refusal}"
+    );
+}
