@@ -65,6 +65,8 @@ pub struct ControlLog {
     last_cut: Option<(Cut, u128)>,
     checkpoint: Option<Checkpoint>,
     metadata: CheckpointMetadata,
+    /// Those that cuts have recorded since the newest checkpoint cut, oldest first.
+    unsaved_schemas: Vec<SchemaHistory>,
     decisions: QuarantineDecisions,
     screened_batches: ScreenedBatches,
     /// The latest, oldest first.
@@ -243,7 +245,9 @@ impl ControlLog {
             (self.checkpoint, self.metadata) = (cut.checkpoint.clone(), cut.metadata.clone());
             self.checkpoint_cut = offset;
             self.cancellations.retain(|it| self.metadata.quarantine.keep_aside(it.request));
+            self.unsaved_schemas.clear();
         }
+        self.unsaved_schemas.extend(cut.schema.as_deref().cloned());
         // A cut of the earlier format has no such record, and only its checkpoint counts the machines.
         if !cut.is_legacy {
             // The time now moves without it, so it must not vouch for the clocks of a later standstill.
@@ -386,6 +390,17 @@ impl ControlLog {
         &self.metadata.schema
     }
 
+    /// The same, with the versions that have written since.
+    pub(crate) fn newest_schema(&self) -> &SchemaHistory {
+        self.unsaved_schemas.last().unwrap_or(self.schema())
+    }
+
+    /// Whether [`newest_schema`](Self::newest_schema) describes what this version has written since the checkpoint.
+    pub(crate) fn has_types_of(&self, version: u64) -> bool {
+        let mut schemas = self.unsaved_schemas.iter().chain([self.schema()]);
+        schemas.any(|it| it.last_version() == Some(version))
+    }
+
     /// The quarantine decisions of the newest view. They are right only for a reader that has read
     /// that view's own record, as its members have.
     pub fn decisions(&self) -> &QuarantineDecisions {
@@ -423,6 +438,7 @@ impl ControlLog {
         CheckpointMetadata {
             quarantine: self.metadata.quarantine.open_at(epoch),
             checkpoint_cut: self.checkpoint_cut,
+            schema: self.newest_schema().clone().into(),
             time: TimeRecord::default(),
             ..self.metadata.clone()
         }

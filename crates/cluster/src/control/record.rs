@@ -74,6 +74,9 @@ pub struct Cut {
     /// The members took a checkpoint after this epoch, so standbys must too.
     #[serde(rename = "_28", skip_serializing_if = "is_default")]
     pub takes_checkpoint: bool,
+    /// The types of a version that no checkpoint has recorded yet, in the first cut that binds it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub schema: Option<Box<SchemaHistory>>,
     /// Set when the cut is read from the log. See [`Cut::hash`].
     #[serde(skip)]
     pub stored_hash: Option<u128>,

@@ -72,10 +72,14 @@ impl Context {
     }
 
     /// Whether a recovery takes the epoch's outputs, and does not replay it. Another version's must be
-    /// checked first, against its types, and only a checkpoint records those.
+    /// checked first, against its types, which earlier releases recorded only with a checkpoint. They also need the
+    /// operator's consent, of which a later cut of this version is proof.
     pub(super) fn can_redo(&self, cut: &Cut) -> bool {
-        let can_check = || self.history.log().schema().last_version() == Some(cut.application);
-        cut.outputs.is_some() && (!self.is_foreign(cut) || self.is_waived(cut.epoch) && can_check())
+        let may_inherit = || {
+            (self.is_waived(cut.epoch) || self.is_clusters_version())
+                && self.history.log().has_types_of(cut.application)
+        };
+        cut.outputs.is_some() && (!self.is_foreign(cut) || may_inherit())
     }
 
     fn is_foreign(&self, cut: &Cut) -> bool {
@@ -97,6 +101,6 @@ impl Context {
     /// A cut needs every member, so a later cut of this version shows that all of it has passed.
     pub(super) fn schema_to_check(&self) -> Option<SchemaHistory> {
         ((self.inherits() || self.inherits_writes()) && !self.is_clusters_version())
-            .then(|| self.history.log().schema().clone())
+            .then(|| self.history.log().newest_schema().clone())
     }
 }

@@ -24,8 +24,8 @@ pub enum Halt {
          (build {needed:016x}) than this one ({version}). Start the previous version again, and \
          then change versions with the upgrade command, or after a clean stop. If that cannot be \
          done, `--accept-replay-through {last}` on every worker lets this version go on from \
-         what that one wrote, if it can read that. Replies then change only if that version never \
-         stored a checkpoint, or ran under a release of Epochwright that recorded no outputs"
+         what that one wrote, if it can read that. Replies then change only if that version ran \
+         under an earlier release of Epochwright, which had not recorded its outputs or its types"
     )]
     ReplayOfOtherVersion { epoch: Epoch, last: Epoch, needed: u64, version: String },
 

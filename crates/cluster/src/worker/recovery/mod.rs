@@ -70,7 +70,7 @@ fn check_replayable(cx: &Context) -> Result<(), Halt> {
             return Err(Halt::Shards { logged: cut.ends.len(), found: shards });
         }
         // Empty epochs follow every checkpoint, if only to announce it, and any version can run those.
-        if !may_run(cx, cut) && cut.binds_version() {
+        if !may_run(cx, cut) && cut.binds_version() && !cx.can_redo(cut) {
             return Err(other_version(cx, cut));
         }
     }

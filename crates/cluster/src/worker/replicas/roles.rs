@@ -45,7 +45,7 @@ impl Replicas {
     /// Call it whenever the planned view has changed.
     pub(crate) fn assign_roles(&mut self, cx: &mut Context) {
         let schema = cx.schema_to_check();
-        // The first checkpoint of a version changes the schema.
+        // The first write or checkpoint of a version changes the schema.
         if schema.is_some() && schema != self.checks.schema {
             self.drop_all(cx);
         }
