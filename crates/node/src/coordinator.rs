@@ -192,6 +192,7 @@ async fn propose(shared: &Shared, log: &Arc<dyn Log>) {
         if let Some(proposal) = proposal {
             let noise_ms = shared.coordinator.lock().noise().as_millis();
             info!(noise_ms, "proposing {proposal}");
+            proposal.evidence.iter().for_each(|line| info!("evidence against {line}"));
             let (log, record) = (Arc::clone(log), Bytes::from(proposal.record.encode()));
             let (append, sent) = (log.append(Stream::Control, record.clone()), Instant::now());
             tokio::spawn(async move {

@@ -106,6 +106,8 @@ impl Coordinator {
         self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &health));
         let kept = self.keep_for_room(&health, &mut faults);
         self.irreplaceable = named(&kept);
+        self.evidence =
+            faults.iter().map(|(it, symptom)| self.detector.explain(now, it, *symptom)).collect();
         self.eviction(&health, &faults)
             .or_else(|| self.renewal(&health))
             .or_else(|| self.recall(now, &health))

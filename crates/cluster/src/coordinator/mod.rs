@@ -94,6 +94,8 @@ pub struct Coordinator {
     relief: Relief,
     /// The faulty members that stay, since the others could not hold the state.
     irreplaceable: Vec<(String, Fault)>,
+    /// What showed the faults that were found last.
+    evidence: Vec<String>,
     probation: Probation,
     moves: Moves,
     balance: Balance,
@@ -125,6 +127,7 @@ impl Coordinator {
             detector: Detector::default(),
             relief: Relief::default(),
             irreplaceable: Vec::new(),
+            evidence: Vec::new(),
             probation: Probation::default(),
             moves: Moves::default(),
             balance: Balance::default(),
@@ -291,7 +294,9 @@ impl Coordinator {
             let follows_outage = change.is_for_outage(&health, &self.probation);
             ControlRecord::View(View { follows_outage, ..plan() })
         };
-        Some(Proposal { record, reason: change.reason.clone() })
+        let is_eviction = matches!(change.reason, Reason::Eviction(_));
+        let evidence = if is_eviction { self.evidence.clone() } else { Vec::new() };
+        Some(Proposal { record, reason: change.reason.clone(), evidence })
     }
 
     fn test_log(&mut self, now: Duration) -> Option<Proposal> {
@@ -299,7 +304,7 @@ impl Coordinator {
             std::mem::take(&mut self.detector.waits.doubts_log) && now >= self.next_log_test;
         let record = ControlRecord::View(self.log.view().filter(|_| is_due)?.clone());
         self.next_log_test = now + TUNING.detection.standstill;
-        Some(Proposal { record, reason: Reason::LogTest })
+        Some(Proposal { record, reason: Reason::LogTest, evidence: Vec::new() })
     }
 
     /// How soon to [`poll`](Self::poll) again, unless a death is reported first.

@@ -56,6 +56,8 @@ impl fmt::Display for Reason {
 pub struct Proposal {
     pub record: ControlRecord,
     pub reason: Reason,
+    /// For an eviction, a line on each symptom of each worker that goes.
+    pub evidence: Vec<String>,
 }
 
 impl Proposal {

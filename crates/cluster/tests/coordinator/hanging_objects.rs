@@ -168,3 +168,49 @@ fn workers_of_several_machines_go_together_if_they_fail_at_the_object_that_other
         assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     }
 }
+
+/// One worker has been evicted on a guess, and no checkpoint has followed.
+fn after_a_guess() -> Rig {
+    let mut rig = Rig::running(6);
+    hold_up_checkpoint(&mut rig, 5);
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
+    assert!(
+        rig.evidence[0].starts_with("5: its part") && rig.evidence[0].contains("no test shows")
+    );
+    rig
+}
+
+fn goes_within(rig: &mut Rig, worker: usize, seconds: u64) -> bool {
+    (0..seconds).any(|_| rig.run(1000) > 0 && !rig.members().contains(&worker))
+}
+
+fn hang_load(rig: &mut Rig, index: usize) {
+    rig.workers.iter_mut().for_each(|worker| worker.has_saved = None);
+    (rig.workers[index].stuck, rig.workers[index].wait) = (Some(Activity::Loading), Wait::Store);
+}
+
+#[test]
+fn a_second_worker_whose_parts_hang_goes_once_calls_wait_for_it() {
+    let mut rig = after_a_guess();
+    hold_up_checkpoint(&mut rig, 4);
+    rig.workers.iter_mut().for_each(|worker| worker.is_input_stopped = true);
+    assert!(goes_within(&mut rig, 4, 26));
+}
+
+#[test]
+fn a_second_worker_whose_parts_or_loads_hang_goes_in_the_end() {
+    for hang in [hold_up_checkpoint, hang_load] {
+        let mut rig = after_a_guess();
+        hang(&mut rig, 4);
+        assert!(goes_within(&mut rig, 4, 310));
+    }
+}
+
+/// A known issue: see `journal/bugs/K34.md`.
+#[test]
+#[should_panic(expected = "commits wait")]
+fn a_second_worker_whose_loads_hang_goes_within_30_seconds() {
+    let mut rig = after_a_guess();
+    hang_load(&mut rig, 4);
+    assert!(goes_within(&mut rig, 4, 30), "commits wait");
+}

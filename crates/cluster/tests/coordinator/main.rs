@@ -13,6 +13,7 @@ mod silence;
 mod stalls;
 mod standbys;
 mod starvation;
+mod starved_store;
 mod versions;
 mod zones;
 

@@ -110,6 +110,8 @@ pub(crate) struct Rig {
     pub(crate) work: Option<Vec<f32>>,
     /// The size of the state, of which each member holds an equal share.
     pub(crate) held_bytes: u64,
+    /// That of all evictions.
+    pub(crate) evidence: Vec<String>,
 }
 
 impl Rig {
@@ -148,6 +150,7 @@ impl Rig {
             zones: None,
             work: None,
             held_bytes: 0,
+            evidence: Vec::new(),
         }
     }
 
@@ -519,7 +522,8 @@ impl Rig {
         }
         *read = self.records.len();
         if let Some(proposal) = coordinator.poll(self.now) {
-            println!("{:?} {me:?}: {proposal}", self.now);
+            println!("{:?} {me:?}: {proposal} {:?}", self.now, proposal.evidence);
+            self.evidence.extend(proposal.evidence);
             self.append(proposal.record);
         }
     }

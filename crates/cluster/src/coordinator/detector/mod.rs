@@ -11,16 +11,18 @@
 //! machine. `witnesses` measures that time, so a fault that all workers share evicts nobody. Nor
 //! does a store in which only some objects hang: `same_object` checks for that.
 //!
-//! The timeout depends on the kind of [`Evidence`], and adapts in three ways.
+//! The timeout depends on the kind of [`Evidence`], and adapts in four ways.
 //!
 //! - It is at least a few times the machines' `noise`.
 //! - It is at its longest if other workers have lately had such trouble too (`recoveries`). On an
 //!   overloaded machine or store one worker after another fails a probe, and evictions do not help.
+//! - It grows with each eviction that has not helped, while the store fails one worker after another (`flaky_store`).
 //! - A stall stops all commits until its timeout, and the next recovery may meet another one. So the
 //!   timeouts of stalls shrink with the time that earlier ones have taken since the last cut. They are
 //!   at their shortest for a worker that has just returned from an eviction for the same stall. What
 //!   may be long work still gets as long as its view had lasted, since an eviction repeats that work.
 
+mod flaky_store;
 mod noise;
 mod probes;
 mod recoveries;
@@ -35,6 +37,7 @@ mod witnesses;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::flaky_store::FlakyStore;
 use self::noise::Noise;
 use self::recoveries::Recoveries;
 use self::same_object::SameObject;
@@ -69,6 +72,7 @@ pub(super) struct Detector {
     saves: Saves,
     testers: testers::Testers,
     same_object: SameObject,
+    flaky_store: FlakyStore,
     /// For how long the stalls that ended in an eviction have stopped commits, since the last cut.
     stalled_for: Duration,
     view_began: Duration,
@@ -113,6 +117,7 @@ impl Detector {
         }
         self.witnesses.observe(now, health, &self.suspects);
         self.recoveries.observe(now, health, &self.suspects, self.waits.last_cut);
+        self.flaky_store.observe(now, health);
 
         let is_store_cleared =
             self.same_object.examine(now, health, &self.since, &self.suspects, &self.testers);
@@ -129,9 +134,13 @@ impl Detector {
 
     /// Takes note of the stalls whose workers this view evicts.
     pub(super) fn view_changed(&mut self, now: Duration, view: &View) {
-        let ended = self.suspects.extract_if(.., |(worker, symptom), _| {
-            symptom.is_stall() && view.members.iter().all(|it| it.incarnation != *worker)
-        });
+        let is_evicted = |worker| view.members.iter().all(|it| it.incarnation != worker);
+        if self.suspects.keys().any(|(worker, it)| it.fault.is_about_store() && is_evicted(*worker))
+        {
+            self.flaky_store.evictions += 1;
+        }
+        let ended =
+            self.suspects.extract_if(.., |(worker, it), _| it.is_stall() && is_evicted(*worker));
         let mut longest = Duration::ZERO;
         for (case @ (_, symptom), since) in ended {
             longest = longest.max(now.saturating_sub(since) + TUNING.detection.standstill);
@@ -143,7 +152,7 @@ impl Detector {
         self.view_began = now;
         self.witnesses.view_changed(now);
         self.saves.view_changed(now, &self.since);
-        self.same_object.view_changed(view);
+        self.same_object.view_changed(now, view);
     }
 
     pub(super) fn cut(&mut self, now: Duration, cut: &Cut) {
@@ -151,6 +160,7 @@ impl Detector {
         if cut.checkpoint.is_some() {
             self.saves.checkpoint_announced();
             self.same_object.checkpoint_announced();
+            self.flaky_store.evictions = 0;
         }
     }
 
@@ -168,6 +178,15 @@ impl Detector {
     /// What this worker may be about to be evicted for.
     pub(super) fn suspected(&self, worker: u64) -> impl Iterator<Item = Symptom> {
         self.suspects.keys().filter(move |case| case.0 == worker).map(|case| case.1)
+    }
+
+    /// Why a member that has just been found faulty was, in words for the log.
+    pub(super) fn explain(&self, now: Duration, member: &Member, symptom: Symptom) -> String {
+        let lasted = now.saturating_sub(self.since[&(member.incarnation, symptom)]);
+        let is_guess = symptom.is_about_own_objects() && self.same_object.is_guessing();
+        let doubt =
+            if is_guess { "; no test shows whether it or the store is at fault" } else { "" };
+        format!("{}: {} for {lasted:.1?}{doubt}", member.name, symptom.evidence)
     }
 
     fn suspicion(&self, now: Duration, case: Case, health: &ClusterHealth<'_>) -> f32 {
@@ -188,10 +207,16 @@ impl Detector {
         let level =
             |timeout, standard| self.witnesses.suspicion(now, case, lasted, timeout, standard);
         let patient = level(*symptom.timeouts().end(), Standard::Better);
-        if self.is_shared(now, case, health) {
-            return patient;
+        let usual = match self.is_shared(now, case, health) {
+            true => patient,
+            false => patient.max(level(self.shortest_timeout(case), Standard::Spotless)),
+        };
+        match self.flaky_store.timeout(worker).filter(|_| symptom.fault.is_about_store()) {
+            Some(timeout) => {
+                usual.min(now.saturating_sub(self.since[&case]).div_duration_f32(timeout))
+            }
+            None => usual,
         }
-        patient.max(level(self.shortest_timeout(case), Standard::Spotless))
     }
 
     /// Whether others have had such trouble too, so that a failed probe is poor evidence.

@@ -13,7 +13,8 @@
 //! if they are alone, or alone with their machine. Otherwise the store gets the benefit of the doubt, unless
 //! another member has *surveyed* many names and found none slow. Then they go, and so does a minority on
 //! several machines. If some names are slow, they go once a checkpoint is far later than that explains. All are
-//! guesses. Until a checkpoint shows that one has helped, or those workers have ended, there is no second.
+//! guesses. Until a checkpoint shows that one has helped, or those workers have ended, the next must wait, and twice
+//! as long each time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,6 +31,10 @@ const UNEXPLAINED_SAVE: Duration = Duration::from_secs(150);
 /// The same for workers of several machines, if no name is slow. Commits may have stopped, and must resume
 /// within 30 s.
 const UNEXPLAINED_WAIT: Duration = Duration::from_secs(20);
+/// The pause after a first guess. An object that hangs would otherwise take its heirs in turn.
+const GUESS_PAUSE: Duration = TUNING.detection.memory;
+/// The same if calls wait for a checkpoint. The next view's parts have new names, so it is likely to help.
+const URGENT_GUESS_PAUSE: Duration = TUNING.detection.calm;
 
 #[derive(Debug, Default)]
 pub(super) struct SameObject {
@@ -39,6 +44,8 @@ pub(super) struct SameObject {
     unproved: Vec<u64>,
     /// The workers that were evicted on a guess since the last checkpoint.
     guessed: BTreeSet<u64>,
+    /// The times of those views.
+    guesses: Vec<Duration>,
     /// The suspect that has passed a test, and is asked for one of full size.
     retested: Option<u64>,
     /// The machines on which such a test has failed.
@@ -102,7 +109,6 @@ impl SameObject {
         let machine = suspects[0].machine();
         let is_alone = suspects.iter().all(|it| it.machine() == machine)
             && (suspects.len() == 1 || health.any_worker(|it| it.member.machine() != machine));
-        let lately = now.saturating_sub(TUNING.detection.blocking);
         let mut cases = since.iter().filter(|((_, symptom), _)| symptom.is_about_own_objects());
         let surveyed = |result| health.heard.iter().any(|it| it.self_check.survey == result);
         let is_store_prompt = surveyed(StoreTest::Passed) && !surveyed(StoreTest::Failed);
@@ -117,7 +123,7 @@ impl SameObject {
                 true => (is_alone && is_store_prompt) || now >= *since + UNEXPLAINED_SAVE,
                 false => is_alone,
             });
-        if may_guess && !self.guessed.iter().any(|it| health.was_heard_after(*it, lately)) {
+        if may_guess && self.may_guess_again(now, health) {
             return true;
         }
         if works {
@@ -126,6 +132,16 @@ impl SameObject {
             self.large_tests.extend(testers.choose(&peers).into_iter().map(|it| (it, largest)));
         }
         false
+    }
+
+    fn may_guess_again(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
+        let Some((last, earlier)) = self.guesses.split_last() else { return true };
+        let mut conditions = health.heard.iter().map(|it| it.condition);
+        let is_urgent = conditions.all(|it| it.is_input_stopped && it.checkpoint.is_some());
+        let pause = if is_urgent { URGENT_GUESS_PAUSE } else { GUESS_PAUSE };
+        let lately = now.saturating_sub(TUNING.detection.blocking);
+        now - *last >= pause.saturating_mul(2_u32.saturating_pow(earlier.len() as u32))
+            || !self.guessed.iter().any(|it| health.was_heard_after(*it, lately))
     }
 
     /// Asks each suspect for at most `share` bytes. Once all have passed, asks the largest part's owner for its size.
@@ -141,18 +157,23 @@ impl SameObject {
         }
     }
 
+    pub(super) fn is_guessing(&self) -> bool {
+        !self.unproved.is_empty()
+    }
+
     fn forget_retests(&mut self) {
         (self.retested, self.failed_in_full, self.outdated) = Default::default();
     }
 
-    pub(super) fn view_changed(&mut self, view: &View) {
+    pub(super) fn view_changed(&mut self, now: Duration, view: &View) {
         self.forget_retests();
         let is_evicted = |worker: &u64| view.members.iter().all(|it| it.incarnation != *worker);
+        self.guesses.extend(self.unproved.iter().any(is_evicted).then_some(now));
         self.guessed.extend(self.unproved.drain(..).filter(is_evicted));
     }
 
     pub(super) fn checkpoint_announced(&mut self) {
-        self.guessed.clear();
+        (self.guessed, self.guesses) = Default::default();
     }
 }
 

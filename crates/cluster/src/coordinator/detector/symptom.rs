@@ -82,6 +82,24 @@ pub(crate) enum Evidence {
     Load,
 }
 
+impl fmt::Display for Evidence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Refusal => "it has refused connections",
+            Self::Silence => "no node has heard from it",
+            Self::BrokenLink => "pings between it and a peer have failed",
+            Self::DisputedLink => "pings between it and one other zone have failed",
+            Self::Probe => "it has failed probes that others pass",
+            Self::LostTime => "its machine has kept it from running",
+            Self::Wait => "the others have waited for it",
+            Self::Save => "its part of a checkpoint and its small test writes have been late",
+            Self::Upload => "its part of a checkpoint has been later than a peer's test",
+            Self::LongWork => "its work has shown no progress",
+            Self::Load => "its load has shown no progress",
+        })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Symptom {
     pub(crate) fault: Fault,
