@@ -21,7 +21,7 @@
 //! a *sample* of it must pass through another gateway at a rate at which all of it would long have arrived.
 //!
 //! Time limits count from a transfer's last [step](Advance), so one that advances is never given up. The end of
-//! an upload lies in buffers, where no step shows. So an upload has patience too, while the store answers pings.
+//! an upload lies in buffers, where no step shows. So an upload has patience too, while the store answers tiny ones.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -131,6 +131,12 @@ impl Gateway {
     /// Returns whether the store has answered through it.
     async fn ping(&self) -> bool {
         !self.store.get(PING, Part::Last(1)).await.is_err_and(|error| error.is_transient())
+    }
+
+    /// The same, but the store must also answer an upload of one byte, if only to refuse it.
+    async fn ping_and_upload(&self) -> bool {
+        let (is_up, _) = tokio::join!(self.ping(), self.store.put(SAMPLE, "0".into()));
+        is_up
     }
 
     async fn takes_sample(&self) -> bool {
@@ -284,10 +290,11 @@ impl Failover {
         }
     }
 
-    /// Ends once no gateway answers a ping in time.
+    /// Ends once no gateway answers a ping and a tiny upload in time.
     async fn stops_answering(&self) {
         let limit = BACKEND.hedge_delay * BACKEND.timeout_factor;
-        let pings = || FuturesUnordered::from_iter(self.gateways.iter().map(Gateway::ping));
+        let pings =
+            || FuturesUnordered::from_iter(self.gateways.iter().map(Gateway::ping_and_upload));
         while timeout(limit, pings().any(std::future::ready)).await == Ok(true) {
             sleep(limit).await;
         }
@@ -654,6 +661,37 @@ mod tests {
         assert!(matches!(transfer(&sound, upload, &[(0, 200)]).await, (true, _, 200)));
         assert!(matches!(transfer(&sound, upload, &[(0, NEVER)]).await, (false, _, 400)));
         assert!(matches!(transfer(&frozen, upload, &[(0, NEVER)]).await, (false, _, 30)));
+    }
+
+    /// Answers all requests but uploads.
+    struct ReadOnly(MemoryStore);
+
+    #[async_trait]
+    impl ObjectStore for ReadOnly {
+        async fn put(&self, _: &str, _: Bytes) -> Result<(), Error> {
+            std::future::pending().await
+        }
+
+        async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+            self.0.get(name, part).await
+        }
+
+        async fn list(&self) -> Result<Vec<Listed>, Error> {
+            self.0.list().await
+        }
+
+        async fn delete(&self, name: &str) -> Result<(), Error> {
+            self.0.delete(name).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_takes_no_upload_at_all_is_soon_reported() {
+        let pages = Arc::new(Fake(Arc::default(), SOUND));
+        let store = Failover::new(vec![(Arc::new(ReadOnly(MemoryStore::default())), pages)]);
+        let start = Instant::now();
+        assert!(store.put("a", vec![0; 8_000_000].into()).await.unwrap_err().is_transient());
+        assert!(start.elapsed().as_secs() < 60, "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
