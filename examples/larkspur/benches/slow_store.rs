@@ -64,7 +64,9 @@ struct Args {
 enum Fault {
     /// A tenth of the names, and all listings, take 10 to 40 s
     SlowNames,
-    /// Every second request gets no answer, and the others take up to 4 s
+    /// The same, but a listing takes half an hour, as one of many pages would
+    SlowListings,
+    /// Each worker gets no answers for half of the time, in stretches of seconds, and nor does any listing
     Starved,
 }
 
@@ -75,14 +77,22 @@ fn slow_names(_: usize, name: &str) -> Duration {
     Duration::from_millis(if is_slow { rand::random_range(10_000..=40_000) } else { 0 })
 }
 
-fn starved(_: usize, _: &str) -> Duration {
-    Duration::from_millis(if rand::random() { 600_000 } else { rand::random_range(0..4000) })
+fn slow_listings(endpoint: usize, name: &str) -> Duration {
+    if name.is_empty() { Duration::from_secs(1800) } else { slow_names(endpoint, name) }
+}
+
+fn starved(endpoint: usize, name: &str) -> Duration {
+    let (mut hash, now) =
+        (DefaultHasher::new(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    (endpoint, (now.as_secs() + endpoint as u64) / 4).hash(&mut hash);
+    Duration::from_secs(if name.is_empty() || hash.finish().is_multiple_of(2) { 600 } else { 0 })
 }
 
 /// Three replicas of the log, three coordinators, two gateways and the workers. `up` cannot use another store.
 struct Nodes<'a> {
     args: &'a Args,
-    store: String,
+    /// Each worker has an endpoint of its own.
+    s3: &'a SlowS3,
     services: Vec<Child>,
     workers: Vec<Child>,
 }
@@ -92,8 +102,8 @@ impl<'a> Nodes<'a> {
     const COORDINATORS: [u16; 3] = [5, 6, 7];
     const GATEWAYS: [u16; 2] = [0, 1];
 
-    fn start(args: &'a Args, store: String) -> anyhow::Result<Self> {
-        let mut nodes = Self { args, store, services: Vec::new(), workers: Vec::new() };
+    fn start(args: &'a Args, s3: &'a SlowS3) -> anyhow::Result<Self> {
+        let mut nodes = Self { args, s3, services: Vec::new(), workers: Vec::new() };
         let (replicas, workers) = (nodes.addresses(&Self::LOGS), args.workers.to_string());
         for place in Self::LOGS {
             let options = ["--replicas", &replicas, "--dir", &format!("log-{place}")];
@@ -104,7 +114,7 @@ impl<'a> Nodes<'a> {
             nodes.services.push(nodes.spawn("coordinator", place, &options)?);
         }
         for place in Self::GATEWAYS {
-            let options = ["--log", &nodes.log(), "--store", &nodes.store];
+            let options = ["--log", &nodes.log(), "--store", &s3.address(0)];
             nodes.services.push(nodes.spawn("gateway", place, &options)?);
         }
         nodes.start_workers()?;
@@ -113,12 +123,13 @@ impl<'a> Nodes<'a> {
 
     /// Each gets an empty folder.
     fn start_workers(&mut self) -> anyhow::Result<()> {
-        for place in (8..).step_by(2).take(self.args.workers.into()) {
+        for (endpoint, place) in (0..self.args.workers.into()).zip((8..).step_by(2)) {
             let name = format!("worker-{place}");
             _ = fs::remove_dir_all(self.args.dir.join(&name));
             #[rustfmt::skip]
             let options = [
-                "--name", &name, "--data-dir", &name, "--log", &self.log(), "--store", &self.store,
+                "--name", &name, "--data-dir", &name, "--log", &self.log(),
+                "--store", &self.s3.address(endpoint),
                 "--coordinators", &self.addresses(&Self::COORDINATORS),
                 "--metrics-listen", &self.addresses(&[place + 1]),
             ];
@@ -185,8 +196,8 @@ fn main() -> anyhow::Result<()> {
         Ok(())
     };
     fs::create_dir(&args.dir)?;
-    let s3 = SlowS3::start(1);
-    let mut nodes = Nodes::start(&args, s3.address(0))?;
+    let s3 = SlowS3::start(args.workers.into());
+    let mut nodes = Nodes::start(&args, &s3)?;
 
     let gateways = Nodes::GATEWAYS.map(|place| format!("http://{}", nodes.addresses(&[place])));
     let mut options = Options::new(gateways.to_vec());
@@ -205,6 +216,7 @@ fn main() -> anyhow::Result<()> {
     let began = announce("the fault begins");
     s3.delay(Some(match args.fault {
         Fault::SlowNames => slow_names,
+        Fault::SlowListings => slow_listings,
         Fault::Starved => starved,
     }));
     sleep(args.duration)?;
