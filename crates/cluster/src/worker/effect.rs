@@ -140,6 +140,11 @@ pub enum Effect {
 
     /// Delete everything before the trim point. If that fails, the next trim makes up for it.
     Trim(TrimPoint),
+    /// The same, but only in the logs.
+    TrimLogs {
+        control: u64,
+        shards: Vec<u64>,
+    },
     /// Free these partitions on a thread where that delays nothing.
     Discard(Vec<Partition>),
     Observe(Observation),

@@ -207,6 +207,7 @@ scenarios! {
     trimming_during_a_move
     trimming_during_loads
     trimming_across_views
+    trimming_behind_a_slow_audit
     divergence
     accepted_divergence
     versions

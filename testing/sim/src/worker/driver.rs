@@ -254,6 +254,7 @@ impl Driver {
                 self.shard_readers.renew();
                 self.store_tasks.close();
             }
+            Effect::TrimLogs { control, shards } => host.trim_logs(control, shards),
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
             Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),
             Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),

@@ -272,10 +272,7 @@ impl StoreTasks {
                 "{:?}: trims up to {}",
                 process.node, trim_point.checkpoint.epoch
             ));
-            world.trim(process.node, Stream::Control, trim_point.control);
-            for (shard, first) in (0..).zip(trim_point.shards) {
-                world.trim(process.node, Stream::Shard(shard), first);
-            }
+            host.trim_logs(trim_point.control, trim_point.shards);
             // A long listing leaves time for much to happen, an eviction included.
             if world.one_in(4) {
                 world.sleep_random(0..3000).await;
@@ -289,6 +286,15 @@ impl StoreTasks {
                 world.inspect_checkpoint();
             }
         });
+    }
+}
+
+impl Host {
+    pub(super) fn trim_logs(&self, control: u64, shards: Vec<u64>) {
+        self.world.trim(self.process.node, Stream::Control, control);
+        for (shard, first) in (0..).zip(shards) {
+            self.world.trim(self.process.node, Stream::Shard(shard), first);
+        }
     }
 }
 

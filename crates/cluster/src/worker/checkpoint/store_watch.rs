@@ -20,6 +20,9 @@ use super::kept::KeptForLoads;
 use crate::worker::{Context, Effect, Halt, TrimPoint, Wake};
 use crate::{ControlLog, ViewNumber};
 
+/// The logs wait for an audit for this many times the usual gap between trims.
+const AUDIT_PATIENCE: u32 = 15;
+
 /// One partition's entries of one [kind](epochwright_engine::kind).
 pub(crate) type Stack = (PartitionId, u8);
 
@@ -66,6 +69,8 @@ pub(crate) struct StoreWatch {
     inspection: Inspection,
     /// The next trim, and its time. The delay protects readers that are a little behind.
     next_trim: Option<(TrimPoint, Duration)>,
+    /// The same for the logs alone, in case the running audit has not ended by then.
+    next_log_trim: Option<(TrimPoint, Duration)>,
     pub(crate) kept_for_loads: KeptForLoads,
     /// The last view in which this was worker 0.
     trims_in: ViewNumber,
@@ -154,7 +159,7 @@ impl StoreWatch {
         let (now, newest) = (cx.now.elapsed, cx.history.base());
         if cx.history.checkpoint()?.view.number > last_view {
             // Another worker 0 has announced a checkpoint since, and may have trimmed further.
-            (self.next_trim, self.kept_for_loads) = Default::default();
+            (self.next_trim, self.next_log_trim, self.kept_for_loads) = Default::default();
         }
         let mut next = self.next_trim.take();
         let due = next.take_if(|(old, at)| {
@@ -164,6 +169,19 @@ impl StoreWatch {
         });
         self.next_trim =
             next.or_else(|| Some((cx.history.trim_point()?, now + cx.settings.trim_gap)));
+        due.map(|(trim_point, _)| trim_point)
+    }
+
+    /// A trim of the logs that no longer waits for an audit. A listing can take any time, and a new process
+    /// must read the whole control log within a recovery's. No recovery reads the epochs before the newest checkpoint.
+    pub(crate) fn take_log_trim(&mut self, cx: &Context) -> Option<TrimPoint> {
+        let (now, mut next) = (cx.now.elapsed, self.next_log_trim.take());
+        if !self.is_auditing() || self.knows_of_loss(cx) {
+            return None;
+        }
+        let due = next.take_if(|(old, at)| *at <= now && old.checkpoint.epoch < cx.history.base());
+        let later = now + AUDIT_PATIENCE * cx.settings.trim_gap;
+        self.next_log_trim = next.or_else(|| Some((cx.history.trim_point()?, later)));
         due.map(|(trim_point, _)| trim_point)
     }
 

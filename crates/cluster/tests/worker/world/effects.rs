@@ -10,6 +10,13 @@ use epochwright_engine::{Answer, Partition, PartitionId, Reply, WorkerIndex};
 use super::World;
 
 impl World {
+    fn trim_logs(&mut self, control: u64, shards: Vec<u64>) {
+        self.control.first = self.control.first.max(control);
+        for (shard, first) in self.shards.iter_mut().zip(shards) {
+            shard.first = shard.first.max(first);
+        }
+    }
+
     pub(super) fn carry_out(&mut self, name: &str, effect: Effect) {
         let kind = match effect {
             Effect::Append { .. } => "appends",
@@ -134,10 +141,14 @@ impl World {
                     ),
                 );
                 self.store.retain(|&(_, stored, _), _| stored >= epoch);
-                self.control.first = self.control.first.max(control);
-                for (shard, first) in self.shards.iter_mut().zip(shards) {
-                    shard.first = shard.first.max(first);
-                }
+                self.trim_logs(control, shards);
+            }
+            Effect::TrimLogs { control, shards } => {
+                self.say(
+                    name,
+                    format!("trims only the logs, to control {control}, shards {shards:?}"),
+                );
+                self.trim_logs(control, shards);
             }
             Effect::Observe(Observation::Recovered(times)) => {
                 let (view, epochs) = (times.view, times.replayed_epochs);

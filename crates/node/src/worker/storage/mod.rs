@@ -34,6 +34,7 @@ use self::slow_check::with_progress;
 use self::slow_name::SlowNames;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
+use super::view_check::ViewCheck;
 use crate::health::HealthReporter;
 use crate::paced_store::PacedStore;
 use crate::tuning::TUNING;
@@ -49,6 +50,7 @@ pub(super) struct Storage {
     metrics: Metrics,
     store: Arc<dyn ObjectStore>,
     health: HealthReporter,
+    view_check: Arc<ViewCheck>,
     /// The saver of the current view, and its queue.
     saver: Option<(Task, mpsc::Sender<Save>)>,
     /// Tells the saver that it has work.
@@ -71,6 +73,7 @@ impl Storage {
         settings: &Settings,
         metrics: Metrics,
         health: HealthReporter,
+        view_check: Arc<ViewCheck>,
     ) -> Self {
         let mut sizes = epochwright_snapshot::Tuning::default();
         let slices = settings.load_bytes / sizes.slice_bytes as usize;
@@ -89,6 +92,7 @@ impl Storage {
             metrics,
             store,
             health,
+            view_check,
             saver,
             needed: Arc::default(),
             lookups,
@@ -120,11 +124,12 @@ impl Storage {
 
     pub(super) fn audit(&mut self, view: ViewNumber, checkpoint: Checkpoint) {
         let (snapshots, retry) = (self.snapshots.snapshots.through(Insistent), self.retry);
-        let metrics = self.metrics.clone();
+        let (metrics, view_check) = (self.metrics.clone(), Arc::clone(&self.view_check));
         self.audit = Some(self.inbox.spawn(|inbox| async move {
             let loss = retry.until_available(|| snapshots.find_loss(&checkpoint)).await;
             let loss = loss.expect("damage is reported as a loss");
-            if loss.is_some() {
+            // If the view is over, the worker knows that by now, and ignores the loss.
+            if loss.is_some() && !view_check.is_over(view).await {
                 metrics.found_damage();
             }
             inbox.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss }).await;
@@ -136,7 +141,7 @@ impl Storage {
         let (lookups, asked) = mpsc::unbounded_channel();
         let (fetches, wanted) = mpsc::unbounded_channel();
         (self.lookups, self.fetches, self.needed) = (Some(lookups), Some(fetches), Arc::default());
-        let needed = Arc::clone(&self.needed);
+        let (needed, view_check) = (Arc::clone(&self.needed), Arc::clone(&self.view_check));
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let (retry, compaction_rate, size) = (self.retry, self.compaction_rate, self.store_bytes);
         let slow_names =
@@ -144,7 +149,7 @@ impl Storage {
         let saver = self.inbox.spawn(|inbox| async move {
             let pacer = Pacer::new(me, view.placement.workers, compaction_rate);
             let room = watch::Sender::new(Room::new(size, view.placement.workers));
-            let saver = Saver { view, pacer, room, retry, metrics, inbox, slow_names };
+            let saver = Saver { view, pacer, room, retry, metrics, inbox, slow_names, view_check };
             let serving = async {
                 let snapshots = retry.until_available(|| snapshots.get(&saver.view)).await?;
                 // Resume only when needed. Resuming reads manifests, which would delay the loads

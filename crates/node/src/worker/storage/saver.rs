@@ -2,6 +2,7 @@
 //! them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Event, Snapshot};
@@ -22,6 +23,7 @@ use super::slow_name::SlowNames;
 use crate::tuning::TUNING;
 use crate::worker::inbox::Inbox;
 use crate::worker::metrics::Metrics;
+use crate::worker::view_check::ViewCheck;
 
 pub(super) enum Save {
     Checkpoint(Snapshot),
@@ -36,6 +38,7 @@ pub(super) struct Saver {
     pub(super) metrics: Metrics,
     pub(super) inbox: Inbox,
     pub(super) slow_names: SlowNames,
+    pub(super) view_check: Arc<ViewCheck>,
 }
 
 impl Saver {
@@ -117,6 +120,9 @@ impl Saver {
                 next_step = Instant::now() + reading.max(tuning.scrub_request_gap) * workers;
                 is_resting = step.ends_round;
                 if step.met_damage {
+                    if self.view_check.is_over(self.view.number).await {
+                        return;
+                    }
                     self.metrics.found_damage();
                 }
             }
