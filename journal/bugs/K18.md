@@ -13,7 +13,22 @@ Before it promotes a partition, it checks what they wrote as an upgrade would. I
 
 **Cost.** A version that cannot read the lost one's last writes is refused, where it used to run those calls in its own way.
 
-**Still open** if the lost version never stored a checkpoint. Nothing then records its types, so [its calls run again](L40.md), as the scenario `lost_version_without_checkpoint` shows. A version's first cut could record them. That has not been tried.
+## A version without a checkpoint
+
+**Seen.** If the lost version had never stored a checkpoint, [its calls still ran again](L40.md), and a reply of 2 became 1. And a crash just after a takeover stopped the workers unless they had the option again.
+
+**Cause.** Only checkpoints recorded a version's types. Only the option said that another version's writes might be taken.
+
+**Fix.** The first cut with a write records the types of a version that has no checkpoint yet. The next version checks against those, and its own record builds on them, so several in a row can be lost.
+A cut needs every member. So a version's own cut proves that it was allowed to take the writes before that, and has checked them.
+
+**Test.** The scenarios `lost_version_without_checkpoint` and `lost_version`.
+
+**Cost.** One cut of each version has one more field, which earlier releases skip. A version that cannot read such writes is now refused too, so going back may need a build that can.
+
+## What is left
+
+**Still open** for a version that crashed under an earlier release before its first checkpoint. Its types were never recorded, and its build is lost, so nothing can check its writes.
 
 **Still open. A release that recorded no outputs crashed, with code that is not deterministic. No fix is possible.** Say that a call stored and returned 32 random bytes. The log has the call and a digest of 8 bytes, and no checkpoint has the result.
 Many results fit the same disks, so no recovery can know which one the client got. It can only stop, which is the default, or go on with another. A clean stop before the upgrade avoids this.

@@ -12,4 +12,15 @@
 
 **Cost.** Objects that hang for 150 s can cost one eviction of several healthy workers.
 
-**Limits.** There is no second guess before a checkpoint, as the guarantees say. Otherwise an object that hangs would take its heirs in turn.
+## The second guess
+
+**Seen.** There was no second guess before a checkpoint. So a worker whose hidden fault began just after another's eviction stayed until an operator stopped it.
+
+**Fix.** A guess may be repeated after a pause, which doubles each time. It is 12 s if calls wait for the checkpoint, since the next view's parts have new names. Otherwise it is five minutes, or an object that hangs would take its heirs in turn.
+
+**Test.** `a_second_worker_whose_parts_hang_goes_once_calls_wait_for_it` and `a_second_worker_whose_parts_or_loads_hang_goes_in_the_end`.
+
+**Cost.** An object that holds up a recovery for an hour now costs four evictions instead of one.
+
+**Still open.** A second worker whose loads hang holds up its recovery for those five minutes. `a_second_worker_whose_loads_hang_goes_within_30_seconds` is expected to fail.
+A coordinator sees the same as in `the_heirs_of_an_object_that_hangs_are_not_evicted_in_turn`, which forbids the eviction for two minutes. A peer could read the very object that hangs, but heartbeats do not name it. That has not been tried.

@@ -264,6 +264,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H93](H93.md) | Two live OSDs waited for a dead one | fixed |
 | [H94](H94.md) | One nearly full disk and one dead replica stopped all commits | fixed |
 | [H95](H95.md) | A loop over 30,000 entities once got no final reply | open |
+| [H98](H98.md) | A starved store got nearly all workers evicted | partly fixed |
+| [H99](H99.md) | Slow listings made the next recovery long | fixed |
 
 ## Other broken promises
 
@@ -312,6 +314,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B46](B46.md) | A method that returns `Result<&str>` no longer compiled | fixed |
 | [B47](B47.md) | A slow read that was polled stopped being answered | fixed |
 | [B50](B50.md) | Casts of some random numbers and hashes aborted | fixed |
+| [B51](B51.md) | A woken worker reported a lost checkpoint | fixed |
 | [B49](B49.md) | A loop of calls through `self` was quadratic | fixed |
 
 ## Shortfalls that the documents admitted
@@ -351,7 +354,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K31](K31.md) | Your own Kafka can stop commits for over 30 s | open |
 | [K32](K32.md) | One slow machine of the store stopped commits | fixed |
 | [K33](K33.md) | A zone that was cut off link by link took healthy workers with it | partly fixed |
-| [K34](K34.md) | Two workers whose uploads hung were never evicted | fixed |
+| [K34](K34.md) | Two workers whose uploads hung were never evicted | partly fixed |
 | [K40](K40.md) | Input that hangs workers outside a function stops commits | partly fixed |
 | [K41](K41.md) | A starved worker notices an endless loop late | partly fixed |
 | [K42](K42.md) | Nothing commits while a slow function runs | open |

@@ -5,7 +5,7 @@ An independent check of the core had no time to follow these. We read the code, 
 | lead | what we found |
 |---|---|
 | A stalled `--data-dir` paused all commits for 7 s. | Probably real. The engine writes two mapped files there, and a page fault can wait for the disk. The worker is then evicted as blocked, within the promised 30 s. |
-| A worker that wakes from a pause logs that no worker could recover. | Probably real. Its audit can end before it has read the view that evicted it, and that view has cleaned its checkpoint away. It can stop no input, since it is no member. The false alarm remains. |
+| A worker that wakes from a pause logs that no worker could recover. | Real, and fixed as [B51](B51.md). |
 | Input that kills a lone worker at once may be excused as an outage. | Ruled out. That excuse needs an eviction, and the loss of the only member leads to a bootstrap. |
 | A redo of 2 GB took 20 s on busy cores, so one of 5 GiB may miss the 30 s. | Not settled. We [measured](../partly-slow-store.md) six times that rate. A lower limit would stop a heavy load on a partly slow store again. |
-| A crash just after a takeover with `--accept-replay-through` needs the option again. | Probably real. The accepted state is in no log, so until the view's first checkpoint a new worker replays the same epochs. No call is taken before that checkpoint, so no new reply is at risk. |
+| A crash just after a takeover with `--accept-replay-through` needs the option again. | Real, and fixed with [K18](K18.md). It is needed again only after a replay, which an earlier release's epochs can require. |
