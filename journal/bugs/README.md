@@ -51,6 +51,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L42](L42.md) | `accept-loss` dropped events that came after the loss | fixed |
 | [L39](L39.md) | A repeated restore passed an old backup off as the newest | fixed |
 | [L41](L41.md) | A change to what was passed through `self` was lost | fixed |
+| [L44](L44.md) | `--keep-for` removed fresh backups when a standstill ended | fixed |
 
 ## Wrong answers
 

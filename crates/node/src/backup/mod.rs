@@ -290,7 +290,8 @@ fn time_of(backup: &Backup) -> SystemTime {
 fn describe(backup: &Backup) -> String {
     let time = humantime::format_rfc3339_millis(time_of(backup) + Duration::from_micros(999));
     let size = megabytes(backup.bytes());
-    format!("backup {} of {time} ({size})", backup.name.number)
+    let doubt = if backup.is_undated { " or later" } else { "" };
+    format!("backup {} of {time}{doubt} ({size})", backup.name.number)
 }
 
 fn megabytes(bytes: u64) -> String {

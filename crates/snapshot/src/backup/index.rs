@@ -119,7 +119,7 @@ pub struct Backup {
     pub(super) manifest: Manifest,
     pub(super) remains: Remains,
     /// The cluster's time stood still, so it may have calls from long after its date.
-    pub(super) is_undated: bool,
+    pub is_undated: bool,
 }
 
 impl Backup {

@@ -68,13 +68,22 @@ impl Backups {
             }
             Keep::For(time) => {
                 let age = |it: &Backup| last.point.time.saturating_sub(it.point.time);
+                let mut previous_time = None;
                 for &name in &complete {
-                    match self.read_if_intact(*name, &before).await? {
+                    let Some(backup) = self.read_if_intact(*name, &before).await? else { continue };
+                    // Earlier releases did not mark the backups of a standstill, which all have one time.
+                    let is_twin = previous_time.is_some_and(|(time, _)| time == backup.point.time);
+                    match previous_time {
                         // A restore has set the time back since. It goes when a later backup is old.
-                        Some(backup) if backup.point.time > last.point.time => {}
-                        Some(backup) if Duration::from_micros(age(&backup)) < time => break,
-                        Some(_) => oldest_kept = name,
-                        None => {}
+                        _ if backup.point.time > last.point.time => {}
+                        _ if Duration::from_micros(age(&backup)) < time => break,
+                        // These may be far newer than their time, so they too go when a later one is old.
+                        Some((_, kept_before)) if is_twin => oldest_kept = kept_before,
+                        _ if backup.is_undated => {}
+                        _ => {
+                            previous_time = Some((backup.point.time, oldest_kept));
+                            oldest_kept = name;
+                        }
                     }
                 }
             }

@@ -607,3 +607,21 @@ fn a_moment_never_finds_the_only_backup_of_a_standstill() {
     assert!(matches!(find(108), Err(BackupError::Undated(name)) if name.number == 2));
     assert!(place.restore(None).unwrap() == cluster.state);
 }
+
+/// The time stands at 110 until shortly before 5000. Earlier releases did not mark that.
+#[test]
+fn the_backups_of_a_standstill_stay_until_a_later_one_is_old() {
+    for is_marked in [true, false] {
+        let (mut cluster, backups) = (cluster_with(1, 0), Place::default().backups());
+        let removed = [50, 100, 110, 110, 110, 5000, 5999, 6000].map(|time| {
+            cluster.checkpoint();
+            let (source, last) = (&cluster.snapshots, cluster.announced.last().unwrap());
+            let flaws = Flaws { is_undated: is_marked && time == 110, ..Flaws::default() };
+            let point = RestorePoint::new(last, time, Default::default());
+            block_on(backups.take_accepting(flaws, Trust::Nothing, source, last, point, 0))
+                .unwrap();
+            block_on(backups.prune(Keep::For(Duration::from_micros(1000)))).unwrap().backups
+        });
+        assert_eq!(removed, [0, 0, 0, 0, 0, 1, 0, 4]);
+    }
+}
