@@ -64,6 +64,33 @@ That was wrong, and we took it back. A callee's `functools` caches start afresh,
 
 The remedy is the one that `functools` caches already need: one call at the top of the module. The warning names the variable.
 
+## Counters
+
+Undoing `NEXT += 1` gave every ticket the number 1. Such a call must abort, and one that fills a cache must not.
+
+| abort if | verdict |
+|---|---|
+| a number was replaced | Taken back above. It also misses `len(SOLD)` and `SOLD.get(show, 0) + 1`, which look like filling in. |
+| the change happens again in a second run | Not built. It would fail every cache that counts its hits or notes its last use. |
+| a later call's outcome differs on the changes of all earlier ones | Not built. An aborted call would again decide what later ones get. |
+| **the same call does something else with its own change in place** | Chosen. Each such abort proves that the function is not deterministic, so no program that follows the guide gets one. |
+
+Each run is recorded (`python/src/tape.rs`), and the second gets the first one's answers. So the engine sees one run, and no callee runs again. The second may leave out reads and calls whose results are used, as a cache does.
+At first all writes had to be the same. But fields are written before each call, so a cached call spares a write too. Only each field's last value is compared.
+
+## Why the rest stays
+
+Beside a thread or a library's state, a worker can undo a change, refuse the call, or leave the change.
+
+- **Undoing gives wrong answers.** We built a rule for threads: undo a variable if only entities' functions mention it, and no other thread's stack names it or holds it. It passed its test.
+  Then a coroutine on another thread's event loop filled a table that it had been given as an argument. A waiting coroutine is on no stack, so all 40 of its entries were lost. We took the rule back.
+  Any object can lead to any other, and Python 3.11 does not say which thread wrote to one.
+- **Trying it out is no safer.** One could undo the change, run the function again, and keep the change only if the outcome differs. But `if not READY: library.add(tax)` has then added the tax twice, for good.
+- **Refusing fails correct programs.** A cache beside an error reporter's thread or beside NumPy looks just the same, and the guide has always allowed it. The abort would not take the change back either.
+- **Restarting the worker after a run that did not count** would never end. Most runs that set something up are discarded, as when they need another worker's entity.
+
+A counter aborts there too, since the second run needs no undoing.
+
 ## Large tables
 
 A table with over 50,000 mutable rows counts as such an object. Comparing 300,000 in each step made a lone client's calls ten times slower. The last row below was measured before that limit.

@@ -65,6 +65,15 @@ class Keeper:
             is_watched = not places or saved.ignore_changes()
             _native.renew_stamp(saved.number, saved.stamped(), saved.part if is_watched else None)
 
+    def name_changes(self, changed: list[int]) -> str | None:
+        """A few of them. Drawing from a source aborts anyway, so that leaves nothing to name."""
+        found = [*map(self._find, changed)]
+        if any(it.is_source for it in found):
+            return None
+        places = ((it.name, place) for it in found for place in it.changed_places())
+        names = sorted({name + it if it.startswith(".") else it for name, it in places})
+        return " or ".join(f"`{it}`" for it in names[:3]) or None
+
     def choose(self, function: str | None, changed: list[int]) -> list[int]:
         """What to undo: all, if all that the function can have changed is watched."""
         places = (place for it in changed for place in self._find(it).changed_places())

@@ -24,9 +24,10 @@ use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
 use crate::interrupt::{self, Interruptible};
-use crate::module_state::{as_loaded, were_runs_apart};
-use crate::recursion::{OwnLimit, with_own_limit};
+use crate::module_state::{as_loaded, name_changes, note_more_changes, were_runs_apart};
+use crate::recursion::{OwnLimit, check_limit, with_own_limit};
 use crate::sorted_map::MapField;
+use crate::tape::{Recording, TapedScope};
 
 /// The least time between two tracebacks of one function.
 const REPORT_GAP: Duration = Duration::from_secs(1);
@@ -317,55 +318,94 @@ impl epochwright_engine::Application for Functions {
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
-        let index = usize::from(invocation.function.0);
-        let function = self.functions[index].get();
-        let factor = scope.stack_factor();
-        with_own_limit(factor, || {
-            run_function(function, |py| {
-                let _interruptible = Interruptible::begin(py, true);
-                let mut frame = Frame {
-                    py,
-                    functions: self,
-                    function: invocation.function,
-                    entity: &function.instance,
-                    entity_type: &function.identity.entity,
-                    key: invocation.key,
-                    scope,
-                    fields: Fields::default(),
-                    changes: Default::default(),
-                    stop: None,
-                    aborts: Vec::new(),
-                    last_checks: Vec::new(),
-                    printed: Default::default(),
-                };
-                let run = || {
-                    let returned = frame.enter(|| function.run(py, invocation));
-                    returned.map_err(|error| match &frame.stop {
-                        Some(stop) if is_stop(py, &error) => stop.clone(),
-                        _ => self.abort_for(py, index, error),
-                    })
-                };
-                let returned = isolated(py, || with_unraised_aborts(py, run));
-                frame.printed.flush(frame.scope);
-                frame.stop.map_or(returned, Err).map_err(|mut stop| {
-                    if let Stop::Abort(abort) = &mut stop {
-                        remove_addresses(&mut abort.code);
-                        remove_addresses(&mut abort.message);
-                    }
-                    stop
-                })
-            })
+        let function = self.functions[usize::from(invocation.function.0)].get();
+        let run = |py: Python<'_>, scope| {
+            let mut recording = Recording::of(scope);
+            let returned = self.run(py, invocation, &mut recording);
+            self.refuse_counting(py, invocation, recording, returned)
+        };
+        with_own_limit(scope.stack_factor(), || {
+            match attach(|py| as_loaded(py, Some(&function.name), || run(py, scope))) {
+                (Ok(_), Some(problem)) => Err(Stop::abort("not_deterministic", problem)),
+                (returned, _) => returned,
+            }
         })
     }
 }
 
-fn run_function(
-    function: &Function,
-    run: impl FnOnce(Python<'_>) -> Result<Json, Stop>,
-) -> Result<Json, Stop> {
-    match attach(|py| as_loaded(py, Some(&function.name), || run(py))) {
-        (Ok(_), Some(problem)) => Err(Stop::abort("not_deterministic", problem)),
-        (returned, _) => returned,
+impl Functions {
+    fn run(
+        &self,
+        py: Python<'_>,
+        invocation: Invocation<'_>,
+        scope: &mut dyn TapedScope,
+    ) -> Result<Json, Stop> {
+        let index = usize::from(invocation.function.0);
+        let function = self.functions[index].get();
+        let _interruptible = Interruptible::begin(py, true);
+        let mut frame = Frame {
+            py,
+            functions: self,
+            function: invocation.function,
+            entity: &function.instance,
+            entity_type: &function.identity.entity,
+            key: invocation.key,
+            scope,
+            fields: Fields::default(),
+            changes: Default::default(),
+            stop: None,
+            aborts: Vec::new(),
+            last_checks: Vec::new(),
+            printed: Default::default(),
+        };
+        let run = || {
+            let returned = frame.enter(|| function.run(py, invocation));
+            returned.map_err(|error| match &frame.stop {
+                Some(stop) if is_stop(py, &error) => stop.clone(),
+                _ => self.abort_for(py, index, error),
+            })
+        };
+        let returned = isolated(py, || with_unraised_aborts(py, run));
+        frame.printed.flush(frame.scope);
+        frame.stop.map_or(returned, Err).map_err(|mut stop| {
+            if let Stop::Abort(abort) = &mut stop {
+                remove_addresses(&mut abort.code);
+                remove_addresses(&mut abort.message);
+            }
+            stop
+        })
+    }
+
+    /// Runs a function that has changed a global once more, with that change in place. It aborts if
+    /// it then does something else, as one does that takes a number from a counter.
+    fn refuse_counting(
+        &self,
+        py: Python<'_>,
+        invocation: Invocation<'_>,
+        recording: Recording<'_>,
+        returned: Result<Json, Stop>,
+    ) -> Result<Json, Stop> {
+        let function = self.functions[usize::from(invocation.function.0)].get();
+        let Some(names) = name_changes(py).or_else(|| function.doubtful_changes.lock().clone())
+        else {
+            return returned;
+        };
+        *function.doubtful_changes.lock() = Some(names.clone());
+        let result = check_limit().and(returned)?;
+        let is_harmless = recording.replay().is_none_or(|mut replay| {
+            self.run(py, invocation, &mut replay).is_ok_and(|again| again == result)
+                && replay.did_the_same()
+        });
+        note_more_changes();
+        if is_harmless {
+            *function.doubtful_changes.lock() = None;
+            return Ok(result);
+        }
+        let message = format!(
+            "{} counts on its change to {names}, which no transaction keeps; use a field",
+            function.identity
+        );
+        Err(Stop::abort("not_deterministic", message))
     }
 }
 

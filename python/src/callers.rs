@@ -36,6 +36,11 @@ impl<'a> Caller<'a> {
         Self(fields)
     }
 
+    /// Returns the fields that callees have saved.
+    pub(crate) fn end(self) -> Vec<FieldId> {
+        CALLERS.with_borrow_mut(|it| mem::take(&mut it.last_mut().expect("it was pushed").saved))
+    }
+
     /// Saves a field of each waiting function of the running one's entity, outermost first. Without a
     /// field, it saves all.
     pub(crate) fn save(frame: &mut Frame<'_>, field: Option<FieldId>) -> Result<(), Stop> {
@@ -47,8 +52,10 @@ impl<'a> Caller<'a> {
             });
             let Some((mut fields, mut saved)) = fields else { continue };
             let is_chosen = |id| field.is_none_or(|it| it == id) && !saved.contains(&id);
+            frame.scope.mute(true);
             let result = fields.save_chosen(frame.py, frame.scope, is_chosen);
-            saved.extend(field.filter(|it| !saved.contains(it)));
+            frame.scope.mute(false);
+            saved.extend(Vec::from_iter(fields.ids().chain(field).filter(|id| is_chosen(*id))));
             CALLERS.with_borrow_mut(|it| (it[place].fields, it[place].saved) = (fields, saved));
             result?;
         }

@@ -20,6 +20,7 @@ use crate::frame::Frame;
 use crate::proof::Proof;
 use crate::reachability::is_unreachable;
 use crate::recursion::check_limit;
+use crate::tape::TapedScope;
 
 /// The descriptor that stands in for one field in its class.
 #[pyclass(frozen, module = "epochwright._native")]
@@ -196,6 +197,7 @@ impl Field {
             as_read: None,
             stored_as,
             set: false,
+            was_written_in_call: false,
             changes,
         };
         let unreadable = |error: PyErr| {
@@ -283,6 +285,8 @@ struct Slot {
     stored_as: Option<FieldId>,
     /// It was assigned since the last save.
     set: bool,
+    /// It was saved since the function's last call began.
+    was_written_in_call: bool,
     /// While the value is a watched default: an item for each change in place.
     changes: Option<Py<PyList>>,
 }
@@ -421,6 +425,7 @@ impl Fields {
                     as_read: None,
                     stored_as: None,
                     set: true,
+                    was_written_in_call: false,
                     changes: None,
                 });
             }
@@ -453,14 +458,40 @@ impl Fields {
         self.save_where(py, scope, |field| is_chosen(field.id))
     }
 
-    /// Saves only the fields that cannot change in place, which costs nothing unless one was assigned.
-    /// Returns whether there are others.
+    pub(crate) fn ids(&self) -> impl Iterator<Item = FieldId> {
+        self.current.iter().map(|slot| slot.field.get().id)
+    }
+
+    /// Counts what callees have written of these fields as written by this function.
+    pub(crate) fn note_saved_by_callees(
+        &mut self,
+        py: Python<'_>,
+        scope: &mut dyn TapedScope,
+        saved: Vec<FieldId>,
+    ) -> Result<(), Stop> {
+        let left = scope.left_to_save(saved);
+        if !left.is_empty() {
+            scope.mute(true);
+            self.save_chosen(py, scope, |id| left.contains(&id))?;
+            scope.mute(false);
+        }
+        for slot in self.current.iter().filter(|slot| slot.was_written_in_call) {
+            slot.stored
+                .iter()
+                .for_each(|it| scope.note_write(slot.field.get().id, it.as_bytes(py)));
+        }
+        Ok(())
+    }
+
+    /// Comes before each call. Saves only the fields that cannot change in place, which costs nothing unless
+    /// one was assigned. Returns whether there are others.
     pub(crate) fn save_immutable(
         &mut self,
         py: Python<'_>,
         scope: &mut dyn Scope,
     ) -> Result<bool, Stop> {
         self.save_where(py, scope, Field::is_immutable)?;
+        self.current.iter_mut().for_each(|slot| slot.was_written_in_call = false);
         let mut all = self.current.iter().chain(&self.outdated);
         Ok(all.any(|slot| !slot.field.get().is_immutable()))
     }
@@ -505,7 +536,7 @@ impl Fields {
                 scope.write(field.id, bytes.as_bytes(py));
                 field.ids[..field.converters.len()].iter().for_each(|id| scope.erase(FieldId(*id)));
                 (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);
-                slot.as_read = read;
+                (slot.as_read, slot.was_written_in_call) = (read, true);
                 if field.is_sealed {
                     self.sealed.push(slot.value.clone_ref(py));
                 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
 
-use epochwright_engine::{Application, FunctionId, Invocation, Json, Scope, Stop};
+use epochwright_engine::{Application, FunctionId, Invocation, Json, Stop};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
@@ -18,6 +18,7 @@ use crate::interrupt::Interruptible;
 use crate::output::PartialLine;
 use crate::read_only::Changes;
 use crate::recursion::{OwnLimit, check_limit, with_full_limit};
+use crate::tape::TapedScope;
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
 create_exception!(epochwright, Aborting, PyBaseException, "Ends a run whose transaction aborts.");
@@ -30,7 +31,7 @@ pub(crate) struct Frame<'a> {
     pub(crate) entity: &'a Py<PyAny>,
     pub(crate) entity_type: &'a str,
     pub(crate) key: &'a str,
-    pub(crate) scope: &'a mut dyn Scope,
+    pub(crate) scope: &'a mut dyn TapedScope,
     pub(crate) fields: Fields,
     pub(crate) changes: Changes,
     /// The first stop, which decides the outcome.
@@ -154,7 +155,8 @@ impl Frame<'_> {
         // only one. `use_frame` must accept any lifetime, so it can neither keep a part of the
         // frame nor put something shorter-lived into it.
         let frame = unsafe { frame.as_mut() };
-        check_limit().and_then(|()| use_frame(frame)).map_err(|stop| {
+        let may_go_on = if frame.scope.has_strayed() { Err(Stop::Pending) } else { check_limit() };
+        may_go_on.and_then(|()| use_frame(frame)).map_err(|stop| {
             let error = match &stop {
                 Stop::Pending => Pending::new_err(()),
                 Stop::Abort(abort) => Aborting::new_err(abort.code.clone()),
@@ -201,8 +203,9 @@ impl Frame<'_> {
         let caller =
             has_unsaved.then(|| Caller::wait(self.entity_type, self.key, &mut self.fields));
         let result = self.scope.call(Invocation { function, key, arguments, result_used });
-        drop(caller);
+        let saved = caller.map(Caller::end).unwrap_or_default();
         let result = result?;
+        self.fields.note_saved_by_callees(py, self.scope, saved)?;
         if self.scope.revision() != revision {
             self.fields.expire(py, self.scope)?;
         }

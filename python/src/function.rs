@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use epochwright_engine::{Invocation, Json, Stop};
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use serde_json::value::RawValue;
@@ -37,6 +38,9 @@ pub(crate) struct Function {
     /// A gateway's stand-in for [`Function::check`], which raises if that takes too long.
     pub(crate) limited_check: OnceLock<Py<PyAny>>,
     pub(crate) arguments_shape: String,
+    /// The globals that it has changed, until a second run has shown that to be harmless. A change that
+    /// cannot be undone is noticed only once.
+    pub(crate) doubtful_changes: Mutex<Option<String>>,
 }
 
 #[pymethods]
@@ -83,6 +87,7 @@ impl Function {
             decode_result,
             limited_check: OnceLock::new(),
             arguments_shape,
+            doubtful_changes: Mutex::default(),
         }
     }
 

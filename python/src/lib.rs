@@ -47,6 +47,7 @@ mod recursion;
 mod sorted_map;
 mod stamp;
 mod tables;
+mod tape;
 
 use std::ffi::OsString;
 use std::fs::File;

@@ -42,6 +42,10 @@ thread_local! {
     static WAITS_BEFORE: Cell<Option<i64>> = const { Cell::new(None) };
     /// The name of the entity's function that is running.
     static FUNCTION: RefCell<Option<Py<PyString>>> = const { RefCell::new(None) };
+    /// The names of its first changes, if it made those before a call or an import.
+    static EARLY_CHANGES: RefCell<Option<String>> = const { RefCell::new(None) };
+    /// The function that has just ended is known to have changed nothing.
+    static IS_UNCHANGED: Cell<bool> = const { Cell::new(false) };
     static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
 }
 
@@ -136,7 +140,11 @@ impl Keeper {
 
     /// Runs `run` without the changes that the running function has made so far.
     fn with_changes_aside<T>(&self, py: Python<'_>, all: bool, run: impl FnOnce() -> T) -> T {
-        let changed = self.to_undo(py, all);
+        let changed = self.changed(py, all);
+        if !changed.is_empty() && EARLY_CHANGES.with_borrow(Option::is_none) {
+            EARLY_CHANGES.set(self.ask(py, "name_changes", (&changed,)).extract().ok());
+        }
+        let changed = self.to_undo(py, changed);
         let aside = changed.map(|changed| self.ask(py, "set_aside", (changed,)));
         let returned = run();
         aside.map(|aside| self.ask(py, "bring_back", (aside,)));
@@ -152,8 +160,8 @@ impl Keeper {
 
     /// Those of the running function's changes that need not stay. If a thread may have run meanwhile, some
     /// may be the thread's.
-    fn to_undo(&self, py: Python<'_>, all: bool) -> Option<Vec<usize>> {
-        let changed = Some(self.changed(py, all)).filter(|it| !it.is_empty())?;
+    fn to_undo(&self, py: Python<'_>, changed: Vec<usize>) -> Option<Vec<usize>> {
+        let changed = Some(changed).filter(|it| !it.is_empty())?;
         if WAITS_BEFORE.get().is_some_and(|before| before != waits()) {
             self.ask(py, "leave", (changed,));
             return None;
@@ -171,12 +179,15 @@ impl Keeper {
         run: impl FnOnce() -> T,
     ) -> (T, Option<String>) {
         let caller = FUNCTION.replace(function.map(|name| name.clone_ref(py)));
+        let callers_changes = EARLY_CHANGES.take();
         let (returned, mut problem) = (run(), None);
         // What is taken out of a table may have a finalizer, which may change more.
-        for changed in (0..8).map_while(|_| self.to_undo(py, false)) {
+        let rounds = if IS_UNCHANGED.take() { 0 } else { 8 };
+        for changed in (0..rounds).map_while(|_| self.to_undo(py, self.changed(py, false))) {
             problem = problem.or(self.ask(py, "undo", (changed,)).extract().ok());
         }
         FUNCTION.set(caller);
+        EARLY_CHANGES.set(callers_changes);
         (returned, problem)
     }
 }
@@ -213,6 +224,23 @@ pub(crate) fn as_loaded<T>(
     }
     WAITS_BEFORE.set(waits_before);
     keeper.run_and_undo(py, function, run)
+}
+
+/// Names what the function that has just ended has changed. It must be the last thing that [`as_loaded`]
+/// runs, unless [`note_more_changes`] follows.
+pub(crate) fn name_changes(py: Python<'_>) -> Option<String> {
+    let keeper = KEEPER.get()?;
+    let changed = keeper.changed(py, false);
+    if changed.is_empty() {
+        IS_UNCHANGED.set(true);
+        return EARLY_CHANGES.take();
+    }
+    STAMPS.lock().touched.extend(&changed);
+    keeper.ask(py, "name_changes", (changed,)).extract().ok().or(EARLY_CHANGES.take())
+}
+
+pub(crate) fn note_more_changes() {
+    IS_UNCHANGED.set(false);
 }
 
 /// How often this thread has waited, as it must whenever another takes the interpreter's lock from it.

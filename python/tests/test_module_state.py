@@ -104,8 +104,12 @@ def test_an_aborted_calls_change_to_a_global_is_not_seen(run: Run, change: str, 
 def test_a_change_lasts_as_long_as_its_function(run: Run, change: str, show: str) -> None:
     before = run(show=show)
     views = f"repr({show}), Script('a').run('', {show!r}), repr({show})"
-    first, callee, last = ast.literal_eval(run(change, views))
-    assert first == last != before == callee == run(show=show)
+    # As a result, they would show that the function counts on its change. A message is short.
+    report = f"raise Abort('seen', str([*map(hash, [{views}])]))"
+    aborted = pytest.raises(Aborted, run, f"{change}; {report}")
+    first, callee, last = ast.literal_eval(aborted.value.message)
+    assert first == last != callee == int(run(show=f"hash({before!r})"))
+    assert run(show=show) == before
 
 
 @pytest.mark.parametrize(("change", "show"), SOURCES.items())
@@ -126,7 +130,7 @@ def test_a_loop_over_a_defaultdict_skips_nothing_when_its_callees_read_that(run:
 @pytest.mark.parametrize(("fill", "count"), [("RECENT.update(c=3)", 3), ("QUEUE.append(0)", 201)])
 def test_a_loop_over_what_was_filled_in_survives_its_calls(run: Run, fill: str, count: int) -> None:
     loop = f"sum(1 for _ in {fill.partition('.')[0]} if Script('a').run('', '0'))"
-    assert run(fill, loop) == str(count)
+    assert pytest.raises(Aborted, run, f"{fill}; raise Abort(str({loop}))").value.code == str(count)
 
 
 @pytest.mark.parametrize("fill", ["RATES.update(x=1)", "RECENT.update(c=3)", "QUEUE.append(0)"])
@@ -202,6 +206,13 @@ def test_beside_a_thread_no_change_aborts_a_call(tmp_path: Path) -> None:
     with scripts(tmp_path, THREAD) as run:
         for pause in [0, 0.02] * 5:
             run(f"global COUNT; COUNT += 1; time.sleep({pause})")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: it may be the thread's change")
+def test_nor_is_an_aborted_calls_change_seen_there(tmp_path: Path) -> None:
+    with scripts(tmp_path, THREAD) as run:
+        pytest.raises(Aborted, run, "TABLE['a'] = 5; time.sleep(0.02); raise Abort('refused')")
+        assert run(show="TABLE['a']") == "1"
 
 
 HIDDEN_FLAG = """

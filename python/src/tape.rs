@@ -1,0 +1,443 @@
+//! Records what a function asks of the engine, so that it can be run again without any effect.
+//!
+//! That shows whether it counts on its own change to a global variable. A cache only spares it work, so the
+//! second run may leave out reads, and calls whose results it has kept. All else must be the same.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use epochwright_engine::{
+    Entries, FieldId, IntegerField, Invocation, Json, Level, Scope, Span, Stop, Stored,
+};
+use serde::Serialize;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A run that needs a longer tape is not repeated.
+const MAX_BYTES: usize = 16 << 20;
+
+pub(crate) trait TapedScope: Scope {
+    /// While this is set, writes are not the running function's doing, and are not compared.
+    fn mute(&mut self, is_muted: bool);
+
+    /// Follows each call, with the caller's fields that its callees have saved. A second run has no
+    /// callees, so it gets those back, and must save them itself.
+    fn left_to_save(&mut self, saved: Vec<FieldId>) -> Vec<FieldId>;
+
+    /// Counts a value as written by the running function.
+    fn note_write(&mut self, field: FieldId, value: &[u8]);
+
+    /// Whether a second run has asked for something that the first did not, and so must end.
+    fn has_strayed(&self) -> bool {
+        false
+    }
+}
+
+enum Answer {
+    Number(u64),
+    Field(Option<Json>),
+    Decoded(Arc<dyn Any + Send + Sync>),
+    Entries(Entries),
+    Call { result: Json, came_back: bool, saved: Vec<FieldId> },
+}
+
+struct Step {
+    /// A hash of what was asked.
+    request: u64,
+    is_optional: bool,
+    answer: Answer,
+}
+
+#[derive(Serialize)]
+enum Request<'a> {
+    Read(FieldId),
+    Exists,
+    Entries(Span<'a>),
+    Count(FieldId),
+    Random,
+    Call(Invocation<'a>),
+    Add(IntegerField, i64),
+    Delete,
+    Put(FieldId, u64, Option<u64>),
+    Clear(FieldId),
+    Schedule(Option<&'a str>, u64, Invocation<'a>),
+    Emit(&'a str, u64),
+}
+
+struct Hash(u64);
+
+impl postcard::ser_flavors::Flavor for Hash {
+    type Output = u64;
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 = xxh3_64_with_seed(bytes, self.0);
+        Ok(())
+    }
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<u64> {
+        Ok(self.0)
+    }
+}
+
+impl Request<'_> {
+    fn hash(&self) -> u64 {
+        postcard::serialize_with_flavor(self, Hash(0)).expect("hashing cannot fail")
+    }
+
+    fn is_optional(&self) -> bool {
+        match self {
+            Self::Read(_) | Self::Exists | Self::Entries(_) | Self::Count(_) => true,
+            Self::Random => true,
+            Self::Call(call) => call.result_used,
+            _ => false,
+        }
+    }
+}
+
+fn hash(bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, 0)
+}
+
+/// The hash of each field's last value. Earlier ones are written before calls, which a cache may spare.
+#[derive(Default)]
+struct Writes {
+    last: SmallVec<[(FieldId, u64); 4]>,
+    is_muted: bool,
+}
+
+impl Writes {
+    fn add(&mut self, field: FieldId, value: &[u8]) {
+        match self.last.binary_search_by_key(&field, |it| it.0) {
+            _ if self.is_muted => {}
+            Ok(at) => self.last[at].1 = hash(value),
+            Err(at) => self.last.insert(at, (field, hash(value))),
+        }
+    }
+}
+
+/// The scope of a function's real run.
+pub(crate) struct Recording<'a> {
+    engine: &'a mut dyn Scope,
+    steps: Vec<Step>,
+    bytes: usize,
+    now: Option<u64>,
+    writes: Writes,
+}
+
+impl<'a> Recording<'a> {
+    pub(crate) fn of(engine: &'a mut dyn Scope) -> Self {
+        Self { engine, steps: Vec::new(), bytes: 0, now: None, writes: Writes::default() }
+    }
+
+    /// Only for a run that has returned a result, since stops are not recorded.
+    pub(crate) fn replay(self) -> Option<Replay> {
+        (self.bytes <= MAX_BYTES).then(|| Replay {
+            steps: self.steps,
+            next: 0,
+            now: self.now,
+            revision: 0,
+            first_writes: self.writes,
+            writes: Writes::default(),
+            has_strayed: false,
+        })
+    }
+
+    fn record(&mut self, request: &Request, bytes: usize, answer: impl FnOnce() -> Answer) {
+        record(&mut self.steps, &mut self.bytes, request, bytes, answer);
+    }
+
+    fn number(&mut self, request: &Request, number: u64) -> u64 {
+        self.record(request, 0, || Answer::Number(number));
+        number
+    }
+}
+
+fn record(
+    steps: &mut Vec<Step>,
+    total: &mut usize,
+    request: &Request,
+    bytes: usize,
+    answer: impl FnOnce() -> Answer,
+) {
+    *total += size_of::<Step>() + bytes;
+    if *total <= MAX_BYTES {
+        let (is_optional, answer) = (request.is_optional(), answer());
+        steps.push(Step { request: request.hash(), is_optional, answer });
+    }
+}
+
+impl TapedScope for Recording<'_> {
+    fn mute(&mut self, is_muted: bool) {
+        self.writes.is_muted = is_muted;
+    }
+
+    fn left_to_save(&mut self, by_callees: Vec<FieldId>) -> Vec<FieldId> {
+        if let Some(Step { answer: Answer::Call { saved, .. }, .. }) = self.steps.last_mut() {
+            *saved = by_callees;
+        }
+        Vec::new()
+    }
+
+    fn note_write(&mut self, field: FieldId, value: &[u8]) {
+        self.writes.add(field, value);
+    }
+}
+
+impl Scope for Recording<'_> {
+    fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+        let stored = self.engine.read(field)?;
+        let (bytes, decoded) = match &stored {
+            Some(Stored::Large { decoded: Some(decoded), .. }) => (None, Some(decoded.clone())),
+            Some(Stored::Small(bytes) | Stored::Large { bytes, .. }) => (Some(*bytes), None),
+            None => (None, None),
+        };
+        let length = bytes.map_or(0, <[u8]>::len);
+        record(&mut self.steps, &mut self.bytes, &Request::Read(field), length, || {
+            decoded.map_or_else(|| Answer::Field(bytes.map(Json::from_slice)), Answer::Decoded)
+        });
+        Ok(stored)
+    }
+
+    fn remember(&mut self, field: FieldId, decoded: Arc<dyn Any + Send + Sync>) {
+        self.engine.remember(field, decoded);
+    }
+
+    fn write(&mut self, field: FieldId, value: &[u8]) {
+        self.writes.add(field, value);
+        self.engine.write(field, value);
+    }
+
+    fn erase(&mut self, field: FieldId) {
+        self.engine.erase(field);
+    }
+
+    fn add(&mut self, field: IntegerField, amount: i64) -> bool {
+        let is_added = self.engine.add(field, amount);
+        if is_added {
+            self.number(&Request::Add(field, amount), 0);
+        }
+        is_added
+    }
+
+    fn exists(&mut self) -> Result<bool, Stop> {
+        self.engine.exists().inspect(|&it| _ = self.number(&Request::Exists, it.into()))
+    }
+
+    fn delete(&mut self) {
+        self.number(&Request::Delete, 0);
+        self.engine.delete();
+    }
+
+    fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
+        let entries = self.engine.read_entries(span)?;
+        let bytes = entries.iter().map(|(key, value)| key.len() + value.len()).sum();
+        self.record(&Request::Entries(span), bytes, || Answer::Entries(entries.clone()));
+        Ok(entries)
+    }
+
+    fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
+        let count = self.engine.count_entries(field)?;
+        self.number(&Request::Count(field), count as u64);
+        Ok(count)
+    }
+
+    fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
+        self.number(&Request::Put(field, hash(key), value.map(hash)), 0);
+        self.engine.put_entry(field, key, value)
+    }
+
+    fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        self.number(&Request::Clear(field), 0);
+        self.engine.clear_entries(field)
+    }
+
+    fn schedule(&mut self, name: Option<&str>, time: u64, call: Invocation) -> Result<(), Stop> {
+        self.number(&Request::Schedule(name, time, call), 0);
+        self.engine.schedule(name, time, call)
+    }
+
+    fn call(&mut self, call: Invocation<'_>) -> Result<Json, Stop> {
+        let before = self.engine.revision();
+        let result = self.engine.call(call)?;
+        let came_back = self.engine.revision() != before;
+        let answer = || Answer::Call { result: result.clone(), came_back, saved: Vec::new() };
+        self.record(&Request::Call(call), result.len(), answer);
+        Ok(result)
+    }
+
+    fn emit(&mut self, topic: &str, value: &[u8]) {
+        self.number(&Request::Emit(topic, hash(value)), 0);
+        self.engine.emit(topic, value);
+    }
+
+    fn log(&mut self, level: Level, text: &str) {
+        self.engine.log(level, text);
+    }
+
+    fn revision(&self) -> u32 {
+        self.engine.revision()
+    }
+
+    fn now(&mut self) -> u64 {
+        *self.now.insert(self.engine.now())
+    }
+
+    fn random(&mut self) -> u64 {
+        let drawn = self.engine.random();
+        self.number(&Request::Random, drawn)
+    }
+}
+
+/// The scope of the second run.
+pub(crate) struct Replay {
+    steps: Vec<Step>,
+    next: usize,
+    now: Option<u64>,
+    revision: u32,
+    first_writes: Writes,
+    writes: Writes,
+    has_strayed: bool,
+}
+
+impl Replay {
+    pub(crate) fn did_the_same(&self) -> bool {
+        let is_complete = self.steps[self.next..].iter().all(|it| it.is_optional);
+        is_complete && !self.has_strayed && self.writes.last == self.first_writes.last
+    }
+
+    /// Goes on to this request, if only optional ones come before it.
+    fn advance(&mut self, request: u64) -> Option<usize> {
+        let mut ahead = self.steps.iter().enumerate().skip(self.next);
+        let (at, step) = ahead.find(|(_, it)| it.request == request || !it.is_optional)?;
+        (step.request == request).then(|| self.next = at + 1).map(|()| at)
+    }
+
+    fn answer(&mut self, request: &Request) -> Result<&Answer, Stop> {
+        let hash = request.hash();
+        let found = match request {
+            // A field is read only once, so a cache may change when. The nearest read has its value.
+            Request::Read(_) => {
+                let (past, ahead) = self.steps.split_at(self.next);
+                let is_it = |step: &Step| step.request == hash;
+                let is_read =
+                    |it: &&Step| it.is_optional && !matches!(it.answer, Answer::Call { .. });
+                let soon = ahead.iter().take_while(is_read).position(is_it);
+                (soon.map(|at| self.next + at))
+                    .or_else(|| past.iter().rposition(is_it))
+                    .or_else(|| self.steps.iter().position(is_it))
+            }
+            _ => self.advance(hash),
+        };
+        self.has_strayed |= found.is_none();
+        found.map(|at| &self.steps[at].answer).ok_or(Stop::Pending)
+    }
+
+    fn number(&mut self, request: &Request) -> Result<u64, Stop> {
+        let Answer::Number(number) = self.answer(request)? else { return Err(Stop::Pending) };
+        Ok(*number)
+    }
+}
+
+impl TapedScope for Replay {
+    fn mute(&mut self, is_muted: bool) {
+        self.writes.is_muted = is_muted;
+    }
+
+    fn left_to_save(&mut self, _: Vec<FieldId>) -> Vec<FieldId> {
+        match &mut self.steps[self.next - 1].answer {
+            Answer::Call { saved, .. } => std::mem::take(saved),
+            _ => Vec::new(),
+        }
+    }
+
+    fn note_write(&mut self, field: FieldId, value: &[u8]) {
+        self.writes.add(field, value);
+    }
+
+    fn has_strayed(&self) -> bool {
+        self.has_strayed
+    }
+}
+
+impl Scope for Replay {
+    fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+        match self.answer(&Request::Read(field))? {
+            Answer::Field(bytes) => Ok(bytes.as_deref().map(Stored::Small)),
+            Answer::Decoded(it) => {
+                Ok(Some(Stored::Large { bytes: &[], decoded: Some(it.clone()) }))
+            }
+            _ => Err(Stop::Pending),
+        }
+    }
+
+    fn remember(&mut self, _: FieldId, _: Arc<dyn Any + Send + Sync>) {}
+
+    fn write(&mut self, field: FieldId, value: &[u8]) {
+        self.writes.add(field, value);
+    }
+
+    fn add(&mut self, field: IntegerField, amount: i64) -> bool {
+        self.advance(Request::Add(field, amount).hash()).is_some()
+    }
+
+    fn exists(&mut self) -> Result<bool, Stop> {
+        Ok(self.number(&Request::Exists)? != 0)
+    }
+
+    fn delete(&mut self) {
+        _ = self.answer(&Request::Delete);
+    }
+
+    fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
+        let Answer::Entries(entries) = self.answer(&Request::Entries(span))? else {
+            return Err(Stop::Pending);
+        };
+        Ok(entries.clone())
+    }
+
+    fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
+        Ok(self.number(&Request::Count(field))? as usize)
+    }
+
+    fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
+        self.answer(&Request::Put(field, hash(key), value.map(hash))).map(drop)
+    }
+
+    fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        self.answer(&Request::Clear(field)).map(drop)
+    }
+
+    fn schedule(&mut self, name: Option<&str>, time: u64, call: Invocation) -> Result<(), Stop> {
+        self.answer(&Request::Schedule(name, time, call)).map(drop)
+    }
+
+    fn call(&mut self, call: Invocation<'_>) -> Result<Json, Stop> {
+        let Answer::Call { result, came_back, .. } = self.answer(&Request::Call(call))? else {
+            return Err(Stop::Pending);
+        };
+        let (result, came_back) = (result.clone(), *came_back);
+        self.revision += u32::from(came_back);
+        Ok(result)
+    }
+
+    fn emit(&mut self, topic: &str, value: &[u8]) {
+        _ = self.answer(&Request::Emit(topic, hash(value)));
+    }
+
+    fn revision(&self) -> u32 {
+        self.revision
+    }
+
+    fn now(&mut self) -> u64 {
+        self.has_strayed |= self.now.is_none();
+        self.now.unwrap_or_default()
+    }
+
+    fn random(&mut self) -> u64 {
+        self.number(&Request::Random).unwrap_or_default()
+    }
+}

@@ -1,0 +1,102 @@
+"""Functions that count on a change to a global variable, and caches that do not."""
+
+import queue
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from datetime import timedelta
+
+from epochwright import Abort, Entity, SortedMap
+
+NEXT = HITS = IS_FILLED = QUEUED = 0
+SOLD: list[str] = []
+BY_SHOW: dict[str, int] = {}
+TALLY = Counter[str]()
+RATES = defaultdict[str, int](int)
+MEMO: dict[str, int] = {}
+LAST_USED: dict[str, int] = {}
+WAITING = queue.SimpleQueue[int]()
+
+
+def number(kind: str) -> int:
+    global NEXT
+    if kind == "global":
+        NEXT += 1
+    elif kind == "list":
+        SOLD.append("ticket")
+    elif kind == "dict":
+        BY_SHOW["a"] = BY_SHOW.get("a", 0) + 1
+    else:
+        TALLY["a"] += 1
+    return NEXT + len(SOLD) + BY_SHOW.get("a", 0) + TALLY["a"]
+
+
+def remembered(name: str, compute: Callable[[], int]) -> int:
+    global HITS, IS_FILLED
+    if not IS_FILLED:
+        MEMO["vat"], IS_FILLED = 19, 1
+    if name not in MEMO:
+        print("computing", name)
+        MEMO[name] = compute()
+    HITS += 1
+    LAST_USED[name] = HITS
+    return MEMO[name] + RATES[name]
+
+
+class Desk(Entity):
+    last: int = 0
+    fee: int = 3
+    notes: list[int] = []
+    essay: str = ""
+    tickets: SortedMap[int, str] = SortedMap()
+
+    def issue(self, kind: str, use: str) -> int:
+        ticket = number(kind)
+        if use == "field":
+            self.last = ticket
+        elif use == "sum":
+            self.last += ticket
+        elif use == "map":
+            self.tickets[ticket] = "sold"
+        elif use == "event":
+            self.emit("tickets", ticket)
+        elif use == "timer":
+            self.after(timedelta(0)).note(ticket)
+        elif use == "key":
+            return Desk(f"ticket-{ticket}").state()[0]
+        elif use == "argument":
+            Desk("other").note(ticket)
+        elif use == "once" and ticket == 1:
+            Desk("other").note(0)
+        elif use == "abort" and ticket > 1:
+            raise Abort("sold_out")
+        elif use == "come back":
+            self.notes.append(ticket)
+            Desk(self.key).note(0)
+        return ticket if use == "result" else 0
+
+    def issue_for_own_caller(self) -> None:
+        self.notes.append(0)
+        Desk(self.key).issue("global", "come back")
+
+    def issue_beside_a_queue(self) -> int:
+        global QUEUED
+        QUEUED += 1
+        return QUEUED + WAITING.qsize() + Desk("far").state()[0]
+
+    def note(self, ticket: int) -> None:
+        self.notes.append(ticket + remembered("nothing", int))
+
+    def state(self) -> tuple[int, list[int], int]:
+        return self.last, self.notes, len(self.tickets)
+
+    def sell(self) -> int:
+        price = remembered("vat", int) + remembered("fee", lambda: self.fee + 0 * self.last)
+        price += remembered("far", lambda: Desk("far").state()[0] + len(self.essay) % 10)
+        self.last += price
+        self.last += remembered("other", lambda: Desk("other").state()[0])
+        self.essay += "long words" * 2000
+        self.tickets[len(self.tickets)] = f"{self.now()} {self.random.random()} {self.fee}"
+        self.emit("sales", self.last)
+        self.notes.append(price)
+        Desk(self.key).note(len(self.tickets))
+        return sum(self.notes)

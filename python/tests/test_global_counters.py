@@ -1,0 +1,48 @@
+"""A function aborts if it counts on a change to a global, since that change would be lost."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import counting_app
+from cluster import up
+from epochwright import Aborted, Client
+
+USES = ("field", "sum", "map", "event", "timer", "key", "argument", "once", "abort", "come back")
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Client]:
+    app = tmp_path_factory.mktemp("counters") / "app.py"
+    app.write_text(Path(counting_app.__file__).read_text())
+    with up(app, app.with_name("data")) as cluster, Client(cluster.gateways) as client:
+        yield client
+
+
+@pytest.mark.parametrize(
+    ("kind", "use"),
+    [(it, "result") for it in ("global", "list", "dict", "tally")]
+    + [("global", it) for it in USES],
+)
+def test_a_global_counter_issues_no_ticket(client: Client, kind: str, use: str) -> None:
+    desk = client.entity("desk", f"{kind} {use}")
+    for _ in range(3):
+        with pytest.raises(Aborted, match="not_deterministic: desk.issue .* `app.[A-Z_]+`"):
+            desk.issue(kind=kind, use=use)
+    assert desk.state() == client.entity("desk", "other").state() == [0, [], 0]
+
+
+@pytest.mark.parametrize("function", ["issue_for_own_caller", "issue_beside_a_queue"])
+def test_nor_in_a_callee_or_where_the_change_stays(client: Client, function: str) -> None:
+    for key in "abcdef" * 2:
+        with pytest.raises(Aborted, match="not_deterministic"):
+            getattr(client.entity("desk", key), function)()
+
+
+def test_caches_and_counters_that_decide_nothing_commit(client: Client) -> None:
+    for key in "uvwxyz":
+        desk = client.entity("desk", key)
+        assert [desk.sell() for _ in range(3)] == [23, 47, 72]
+        assert desk.issue(kind="global", use="none") == 0
+        assert desk.state() == [66, [22, 1, 22, 2, 22, 3], 3]
