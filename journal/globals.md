@@ -40,7 +40,7 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 
 Mending those cases did not end their kind. A flag can live in any library's object, and undoing the rest then makes a call commit a wrong answer, which is worse than the bug.
 So a worker works out by names which functions can reach an object or a module that it does not watch (`_reach.py`). All of such a function's changes stay, as they always did, and the worker logs a warning.
-A list says which packages keep no state.
+Lists say which packages keep no state, and which classes' instances [hide none](bugs/W101.md).
 
 ## What a later review took back
 

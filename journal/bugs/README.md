@@ -52,6 +52,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L39](L39.md) | A repeated restore passed an old backup off as the newest | fixed |
 | [L41](L41.md) | A change to what was passed through `self` was lost | fixed |
 | [L44](L44.md) | `--keep-for` removed fresh backups when a standstill ended | fixed |
+| [L43](L43.md) | A change to an `attrs` record that was passed through `self` was lost | fixed |
 
 ## Wrong answers
 
@@ -154,6 +155,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W96](W96.md) | `accept-loss` missed most partitions of a moved topic | fixed |
 | [W97](W97.md) | After one accepted loss, a loss of older events was silent | fixed |
 | [W99](W99.md) | A purge succeeded while a stuck job held a deleted key | fixed |
+| [W100](W100.md) | A callee saw a field without its caller's change | fixed |
+| [W101](W101.md) | A set-up on first use was still undone in part | fixed |
 
 ## Security
 

@@ -11,8 +11,12 @@ import inspect
 import itertools
 import typing
 from collections.abc import Callable, Iterator
+from datetime import date, time, timedelta
+from decimal import Decimal
+from enum import Enum
 from types import SimpleNamespace
 from typing import Any, NamedTuple
+from uuid import UUID
 
 import msgspec
 
@@ -30,6 +34,8 @@ _checks: dict[Any, dict[type, dict[str, Check]]] = {}
 #: A mixin may also serve a class that is no entity type.
 _NO_ENTITY: dict[str, Check] = {}
 _Types = Iterator[tuple[str, Declared]]
+#: These have no part that could change.
+_SINGLE = (int, float, Decimal, str, bytes, date, time, timedelta, UUID, Enum, type(None))
 _LOST_CHANGE = (
     "it lacks the declared classes, so it was copied, and then the copy was changed; make the hint "
     "and the value agree"
@@ -64,11 +70,23 @@ def _enforcer(declared: Declared, is_private: bool) -> Check:
     def check(value: Any) -> Any:
         checked = value if is_proved(value) else check_part(enforce, value)
         # One that fits was changed by a validator, which is there to make another value.
-        if checked is value or is_private or not needs_a_copy(value) or declared.fits(value):
+        if checked is value or is_private or _is_constant(value) or declared.fits(value):
             return checked
         return _Copy(checked)
 
     return check if declared.is_constrained else once_if_large(check)
+
+
+def _is_constant(value: Any) -> bool:
+    """Whether it is known that nothing in it can change, so that a copy can lose no change."""
+    if isinstance(value, tuple | frozenset):
+        return all(map(_is_constant, value))
+    options = getattr(value, "__struct_config__", getattr(value, "__dataclass_params__", None))
+    if options and options.frozen:
+        return _is_constant(
+            tuple(getattr(value, it, None) for it in _hints.member_names(type(value)))
+        )
+    return isinstance(value, _SINGLE)
 
 
 def _function_types(entity: type, owner: type, name: str, function: Any) -> _Types:

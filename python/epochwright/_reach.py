@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from types import CodeType
 
-#: These packages keep nothing that a function could set and a later one could ask for.
+#: The functions and classes of these packages keep nothing that one call could leave for another.
 STATELESS = frozenset(
     """
     __future__ abc annotated_types argparse array attr attrs babel base64 binascii bisect blake2
@@ -21,11 +21,6 @@ STATELESS = frozenset(
     pydantic_settings pytz random re secrets statistics string struct structlog sys textwrap thread
     threading time traceback types typing typing_extensions unicodedata urllib uuid warnings zlib
     zoneinfo
-    """.split()
-)
-#: Nor do the functions and classes of these, but their instances do.
-_STATE_IN_INSTANCES = frozenset(
-    """
     ast bz2 codecs colorsys csv elementtree email errno graphlib gzip io keyword lzma plistlib queue
     quopri reprlib shlex stat tarfile tomllib weakref weakrefset xml zipfile
     """.split()
@@ -33,23 +28,26 @@ _STATE_IN_INSTANCES = frozenset(
 #: The exceptions among their members. Code uses one if it mentions all its names.
 _SETTERS = (
     *({"sys", "modules"}, {"structlog", "configure"}, {"logger", "configure"}, {"setLevel"}),
-    *({"register_dialect"}, {"codecs", "register"}),
+    *({"register_dialect"}, {"codecs", "register"}, {"setfirstweekday"}, {"DefaultContext"}),
+    *({"current_thread"}, {"main_thread"}, {"addLevelName"}, {"uses_netloc"}),
 )
 #: With these, code can reach what it does not name.
 _REFLECTION = """
     __dict__ __getattribute__ __globals__ __import__ attrgetter eval exec f_globals getattr
     getattr_static getmembers globals import_module methodcaller resolve_name vars
     """.split()
+#: With these, or with reflection, code can change a frozen record.
+_FORCING = frozenset("__delattr__ __set__ __setattr__ __setstate__ force_setattr".split())
 _CONSTANT_GETATTR = re.compile(
     r"LOAD_GLOBAL 'getattr'\nLOAD_\w+ '\w+'\n(?:LOAD_ATTR .*\n)*LOAD_CONST '(\w+)'\n"
     r"(?:(?:PRE)?CALL 2|(?:LOAD_\w+ .*|BUILD_\w+ 0)\n(?:PRE)?CALL 3)\n"
 )
 
 
-def is_stateless(module: object, of_instance: bool = False) -> bool:
+def is_stateless(module: object) -> bool:
     package = str(module).partition(".")[0]
     names = {package, package.removeprefix("_")}
-    return bool(names & STATELESS or (names & _STATE_IN_INSTANCES and not of_instance))
+    return bool(names & STATELESS)
 
 
 def imports_in(code: CodeType) -> Iterator[str]:
@@ -62,7 +60,9 @@ def imports_in(code: CodeType) -> Iterator[str]:
 
 def names_reached(code: CodeType) -> Iterator[str]:
     """Its globals and attributes. `getattr(it, "name")` counts as `it.name`."""
-    yield from (it for it in code.co_names if it != "getattr")
+    # The methods that a decorator generates set only the members of a new record.
+    harmless = _FORCING if code.co_filename.startswith("<") else ()
+    yield from (it for it in code.co_names if it != "getattr" and it not in harmless)
     if "getattr" in code.co_names:
         steps = "".join(f"{it.opname} {it.argval!r}\n" for it in dis.get_instructions(code))
         yield from _CONSTANT_GETATTR.findall(steps)
@@ -101,6 +101,10 @@ class Reach:
             if name not in self._unwatched:
                 self._unwatched.add(name)
                 names += self._mentioned_by[name]
+
+    def add_frozen_rows(self) -> None:
+        for name in _FORCING - self._unwatched:
+            self.add_unwatched(name)
 
     def find_unwatched(self, function: str | None, changed: Iterable[str]) -> str | None:
         """Code that can reach unwatched state and may have made these changes: the function, or

@@ -340,6 +340,17 @@ class SavedBytes(_SavedState):
             getattr(self.target, "frombytes", self.target.extend)(contents)
 
 
+class SavedLock(_SavedState):
+    __slots__ = ()
+
+    def _read(self) -> bool:
+        return bool(self.target.locked())
+
+    def _write(self, contents: bool) -> None:
+        if contents != self._read():
+            self.target.acquire() if contents else self.target.release()
+
+
 class SavedRandom(_SavedState):
     __slots__ = ()
     is_source = True
@@ -380,7 +391,8 @@ class SavedSlots(Saved):
         slots = [vars(object)["__class__"]]
         for base in kind.__mro__:
             for name, member in vars(base).items():
-                if name in ("__dict__", "default_factory"):
+                is_of_error = issubclass(base, BaseException) and not name.startswith("__")
+                if name in ("__dict__", "default_factory") or is_of_error:
                     is_slot = type(member) in (MemberDescriptorType, GetSetDescriptorType)
                 else:
                     is_slot = (

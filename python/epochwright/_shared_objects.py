@@ -6,6 +6,7 @@ parts of their state elsewhere, and undoing only some of a change would leave it
 
 import _thread
 import array
+import contextvars
 import enum
 import functools
 import gc
@@ -17,11 +18,11 @@ import sys
 import types
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
-from . import _ambient, _native, _owners, _pydantic, _saved
+from . import _ambient, _known_classes, _native, _owners, _pydantic, _saved
 from ._action import Action
 from ._code import names_in
 from ._entity import Entity
@@ -53,16 +54,6 @@ _HOLDERS = (
 )
 _DECORATORS = (functools.cached_property, functools.partialmethod, functools.singledispatchmethod)
 _CACHED = type(functools.cache(int))
-#: The classes of these packages, and these classes, keep all of an instance's state in it.
-_PLAIN = frozenset(
-    """
-    _random abc array builtins cachetools collections configparser contextlib enum msgspec
-    pydantic_settings
-    argparse.Namespace argparse._AttributeHolder epochwright.Value pydantic.BaseModel
-    pydantic.RootModel random.Random threading.Event types.SimpleNamespace typing.Generic
-    typing.Protocol
-    """.split()
-)
 _CELL = SavedSlots.of_class(types.CellType)
 _Look = Callable[[Any, str], Iterable[Any] | None]
 
@@ -167,7 +158,11 @@ class Search:
         self._is_in_row = False
 
     def _note_reach(self, part: Any, place: str) -> None:
-        kind, reach, is_instance = type(part), self.reach, False
+        kind, reach = type(part), self.reach
+        if _may_hide_state(cast(type, kind)):
+            reach.add_unwatched(place)
+        elif kind is types.WrapperDescriptorType or part is msgspec.structs.force_setattr:
+            reach.leads_to(place, [part.__name__])
         if kind is Action and (code := getattr(inspect.unwrap(part), "__code__", None)):
             reach.named_by_actions.update(names_in(code))
         if issubclass(kind, types.ModuleType):
@@ -178,8 +173,7 @@ class Search:
                 reach.leads_to(place, names_reached(part.__code__))
                 modules += filter(None, imports_in(part.__code__))
         else:
-            is_instance = not issubclass(kind, type)
-            bases = (kind if is_instance else part).__mro__
+            bases = (part if issubclass(kind, type) else kind).__mro__
             modules = [getattr(it, "__module__", "") for it in bases]
             reach.leads_to(
                 place,
@@ -191,7 +185,7 @@ class Search:
             )
             if not self._is_in_row and self._looks.get(kind, True):
                 reach.leads_to(place, reach.names_of(self._places.setdefault(id(part), place)))
-        others = (it for it in modules if not is_stateless(it, is_instance))
+        others = (it for it in modules if not is_stateless(it))
         if not all(_is_own_module(sys.modules.get(str(it))) for it in others):
             reach.add_unwatched(place)
 
@@ -218,6 +212,8 @@ class Search:
             types.FunctionType: self._look_at_function,
             _CACHED: self._look_at_function,
             types.CellType: lambda it, name: self._save(SavedSlots(it, name, _CELL)),
+            _thread.LockType: lambda it, name: self._save(_saved.SavedLock(it, name)),
+            contextvars.ContextVar: lambda it, _: gc.get_referents(it),
             _native.Cache: self._look_at_cache,
             **dict.fromkeys(_HOLDERS, lambda it, _: gc.get_referents(it)),
             **dict.fromkeys(_DECORATORS, lambda it, _: [it.func]),
@@ -242,6 +238,8 @@ class Search:
         methods = (it.fget if type(it) is property else it for _, it in members)
         codes = (it.__code__ for it in methods if type(it) is types.FunctionType)
         theirs = {name for name, _ in members}.union(*map(names_in, codes))
+        if issubclass(kind, logging.Logger):
+            theirs -= {"disabled", "propagate"}
         is_own = functools.partial(self._is_own_attribute, theirs)
         return lambda it, name: self._mixed.append((SavedNames(it, name, is_own), self._is_in_row))
 
@@ -252,16 +250,18 @@ class Search:
         container = next((it for base, it in _CONTAINERS.items() if issubclass(kind, base)), None)
         slots = SavedSlots.of_class(kind)
         is_frozen = issubclass(kind, msgspec.Struct) and kind.__struct_config__.frozen
-        has_slots = len(slots) > 1 and not is_frozen
-        # A frozen one. As a table's row, it costs nothing.
-        is_record = getattr(vars(kind).get("__dataclass_params__"), "frozen", False)
+        has_slots = len(slots) > 1
+        # A frozen one. As a table's row it is not watched, and so costs nothing.
+        is_record = is_frozen or getattr(vars(kind).get("__dataclass_params__"), "frozen", False)
         is_record |= _pydantic.is_model(kind) and kind.model_config.get("frozen", False)
         members = [*member_names(kind), "__pydantic_private__"] if is_record else []
-        is_holder = is_frozen or issubclass(kind, tuple | frozenset)
+        is_holder = issubclass(kind, tuple | frozenset)
 
         def look(instance: Any, name: str) -> Iterable[Any] | None:
             if is_record and self._is_in_row:
-                return [getattr(instance, it, None) for it in members]
+                self.reach.add_frozen_rows()
+                others = vars(instance).values() if kind.__dictoffset__ else ()
+                return [*(getattr(instance, it, None) for it in members), *others]
             if kind is defaultdict and (self._is_in_row or len(instance) > _TABLE):
                 self._save(_saved.SavedDefaults(instance, name))
             elif container:
@@ -346,5 +346,10 @@ def _is_own(defined: Any) -> bool:
 
 
 def _is_plain(kind: type) -> bool:
-    package = str(getattr(kind, "__module__", "")).partition(".")[0]
-    return package in _PLAIN or f"{package}.{kind.__name__}" in _PLAIN or _is_own(kind)
+    return _known_classes.is_plain(kind) or _is_own(kind)
+
+
+@functools.cache
+def _may_hide_state(kind: type) -> bool:
+    is_known = all(_known_classes.is_known(it) or _is_own(it) for it in kind.__mro__)
+    return not (is_known or _is_iterator(kind) or issubclass(kind, type))

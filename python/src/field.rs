@@ -459,7 +459,7 @@ impl Fields {
     }
 
     pub(crate) fn ids(&self) -> impl Iterator<Item = FieldId> {
-        self.current.iter().map(|slot| slot.field.get().id)
+        self.current.iter().chain(&self.outdated).map(|slot| slot.field.get().id)
     }
 
     /// Counts what callees have written of these fields as written by this function.

@@ -42,11 +42,20 @@ thread_local! {
     static WAITS_BEFORE: Cell<Option<i64>> = const { Cell::new(None) };
     /// The name of the entity's function that is running.
     static FUNCTION: RefCell<Option<Py<PyString>>> = const { RefCell::new(None) };
+    /// The functions below it, outermost first.
+    static WAITING: RefCell<Vec<Waiting>> = const { RefCell::new(Vec::new()) };
     /// The names of its first changes, if it made those before a call or an import.
     static EARLY_CHANGES: RefCell<Option<String>> = const { RefCell::new(None) };
     /// The function that has just ended is known to have changed nothing.
     static IS_UNCHANGED: Cell<bool> = const { Cell::new(false) };
     static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
+}
+
+#[derive(Default)]
+struct Waiting {
+    function: Option<Py<PyString>>,
+    /// Those that it gets back when it goes on.
+    changes: Option<Py<PyAny>>,
 }
 
 struct Keeper {
@@ -144,11 +153,24 @@ impl Keeper {
         if !changed.is_empty() && EARLY_CHANGES.with_borrow(Option::is_none) {
             EARLY_CHANGES.set(self.ask(py, "name_changes", (&changed,)).extract().ok());
         }
-        let changed = self.to_undo(py, changed);
-        let aside = changed.map(|changed| self.ask(py, "set_aside", (changed,)));
+        let (waiting, depth) = (self.set_aside(py, changed), depth());
+        WAITING.with_borrow_mut(|all| all.push(waiting));
         let returned = run();
-        aside.map(|aside| self.ask(py, "bring_back", (aside,)));
+        self.bring_back(py, depth);
+        drop(WAITING.with_borrow_mut(|all| all.split_off(depth)));
         returned
+    }
+
+    fn set_aside(&self, py: Python<'_>, changed: Vec<usize>) -> Waiting {
+        let changes = self.to_undo(py, changed).map(|it| self.ask(py, "set_aside", (it,)).unbind());
+        Waiting { function: FUNCTION.take(), changes }
+    }
+
+    /// Gives the modules back to a waiting function.
+    fn bring_back(&self, py: Python<'_>, depth: usize) {
+        let waiting = WAITING.with_borrow_mut(|all| std::mem::take(&mut all[depth]));
+        FUNCTION.set(waiting.function);
+        waiting.changes.map(|changes| self.ask(py, "bring_back", (changes,)));
     }
 
     fn leave_to_threads(&self, py: Python<'_>, all: bool) {
@@ -224,6 +246,24 @@ pub(crate) fn as_loaded<T>(
     }
     WAITS_BEFORE.set(waits_before);
     keeper.run_and_undo(py, function, run)
+}
+
+/// How many functions are waiting below the running one.
+pub(crate) fn depth() -> usize {
+    WAITING.with_borrow(Vec::len)
+}
+
+/// Runs `run` on the modules as the waiting function of this [`depth`] has left them. Its fields may hold
+/// their objects.
+pub(crate) fn as_left_at<T>(py: Python<'_>, depth: usize, run: impl FnOnce() -> T) -> T {
+    let Some(keeper) = KEEPER.get() else { return run() };
+    keeper.with_changes_aside(py, false, || {
+        keeper.bring_back(py, depth);
+        let returned = run();
+        let waiting = keeper.set_aside(py, keeper.changed(py, false));
+        WAITING.with_borrow_mut(|all| all[depth] = waiting);
+        returned
+    })
 }
 
 /// Names what the function that has just ended has changed. It must be the last thing that [`as_loaded`]

@@ -10,6 +10,7 @@ from decimal import Decimal
 from typing import Annotated, Any, Generic, Literal, TypeVar
 from zoneinfo import ZoneInfo
 
+import attrs
 import pytest
 from msgspec import Meta
 from pydantic import AwareDatetime, Field, create_model
@@ -93,10 +94,7 @@ def local_class():
     [
         "Hidden",
         "local_class()",
-        pytest.param(
-            'type("Made", (Quiet, Abort), {})',
-            marks=pytest.mark.xfail(strict=True, reason="W82: no hook runs for this class"),
-        ),
+        'type("Made", (Quiet, Abort), {})',
     ],
 )
 def test_not_even_behind_a_base_that_hides_its_subclasses(kind):
@@ -355,6 +353,33 @@ def test_a_change_to_what_was_passed_is_kept_or_aborts():
     ):
         with pytest.raises(Aborted, match="the copy was changed"):
             book.run(code)
+
+
+Pot = create_model("Pot", cents=(int, 0))
+Jar = attrs.make_class("Jar", ["cents", "rate"])
+Jar.__annotations__ = {"cents": int, "rate": Decimal}
+
+
+@pytest.mark.parametrize(
+    ("hint", "value"), [(tuple[Pot, Decimal], (Pot(), 1)), (tuple[Jar], (Jar(0, 0.5),))]
+)
+def test_that_holds_for_every_kind_of_record(hint: Any, value: Any) -> None:
+    class Desk(Entity):
+        def credit(self, share: hint) -> int:
+            share[0].cents += 30
+            return share[0].cents
+
+        def run(self, is_given: bool) -> int:
+            return self.credit(value) if is_given else self.fill()
+
+        def fill(self, jars: tuple[Jar] = (Jar(0, Decimal(1)),)) -> int:
+            jars[0].cents += 30
+            return jars[0].cents
+
+    desk = Kit(Desk, compare_processes=False).entity(Desk, "a")
+    with pytest.raises(Aborted, match="the copy was changed"):
+        desk.run(True)
+    assert [desk.run(False), desk.fill(), desk.run(False)] == [30] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=Aborted, reason="L41: an `int` in a list is not converted")

@@ -304,3 +304,36 @@ def test_the_kit_fails_if_a_result_counts_on_an_earlier_calls_change() -> None:
     with pytest.raises(AssertionError, match="is not deterministic.*a global variable"):
         for _ in range(2):
             script.run("global COUNT; COUNT += 1", "COUNT")
+
+
+TEMPLATE = """
+from epochwright import Abort, Entity
+
+START = {"credit": [100]}
+
+class Account(Entity):
+    data: dict[str, list[int]] = {}
+
+    def credit(self, spoils: bool) -> list[int]:
+        START["credit"][1:] = [0] * spoils
+        return self.data["credit"] + START["credit"]
+
+    def ask(self, other: str, spoils: bool) -> list[int]:
+        return Account(other).credit(spoils)
+
+    def buy(self, price: int, spoils: bool) -> None:
+        self.data = dict(START)
+        self.data["credit"][0] -= price
+        seen = [Account("shop").ask(self.key, spoils) for _ in range(2)]
+        raise Abort("seen", str([*seen, self.data["credit"]]))
+"""
+
+
+def test_a_callee_sees_a_field_that_holds_a_global_as_its_caller_does(tmp_path: Path) -> None:
+    (app := tmp_path / "app.py").write_text(TEMPLATE)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        for price, spoils in (170, False), (170, True), (0, True):
+            with pytest.raises(Aborted, match="seen") as aborted:
+                client.entity("account", "ada").buy(price=price, spoils=spoils)
+            seen = [100 - price, 100] + [0] * spoils
+            assert aborted.value.message == str([seen, seen, [100 - price]])
