@@ -15,6 +15,9 @@ class Book(Entity):
     def pay(self, amount: {amount}, note: str = "", ref: str = "") -> None:
         self.lines.append(f"{{amount}}|{{note}}|{{ref}}")
 
+    def tip(self, amount: float | str) -> None:
+        self.lines.append(f"{{float(amount)}}")
+
     def get(self) -> list[str]:
         return self.lines
 """
@@ -57,3 +60,15 @@ def test_a_row_runs_once_however_it_is_spelled_or_typed(tmp_path: Path) -> None:
         found = {key: client.entity("book", key).get() for key in expected}
     assert found == expected
     assert "2 refused" in saved and "id_reused" in saved
+
+
+def test_a_doubtful_number_is_refused_although_text_would_do(tmp_path: Path) -> None:
+    app, file = tmp_path / "app.py", tmp_path / "a.csv"
+    app.write_text(SOURCE.format(amount="int"))
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        options = ["--dir", cluster.folder, "--name", "a", "--entity", "book", "--function", "tip"]
+        for rows in ["key,amount\na,2.125\n", "key;amount\na;2.125\na;1.234\na;1.5\n"]:
+            file.write_text(rows)
+            done = run("import", app, file, *map(str, options))
+        assert client.entity("book", "a").get() == ["2.125", "1.5"]
+    assert "1 refused" in done.stdout and "line 3" in done.stderr

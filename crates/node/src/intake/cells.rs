@@ -53,6 +53,19 @@ impl Parameter {
         self.types.iter().any(|it| it == kind)
     }
 
+    /// Why a cell that is passed as text may be misread, if points may group digits: the function takes
+    /// numbers too, so it may well make one of that text.
+    pub(super) fn doubt(&self, cell: &str) -> Option<String> {
+        let (word, name) = (cell.trim(), &self.name);
+        let takes_numbers = ["integer", "number", "decimal"].iter().any(|it| self.takes(it));
+        let is_doubtful = || number(word, false, true) != number(word, false, false);
+        (self.takes("string") && takes_numbers && is_doubtful()).then(|| {
+            format!(
+                "`{name}` is `{word}`, whose point may separate thousands; write it another way"
+            )
+        })
+    }
+
     /// The cell as JSON, or `None` to leave the argument out. With `points_may_group`, the file may come
     /// from a country where 1.234 is over a thousand.
     pub(super) fn read(

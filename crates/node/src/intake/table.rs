@@ -198,7 +198,7 @@ impl Table {
     }
 
     pub(super) fn draft(&self, row: &Row, mapping: &Mapping) -> Result<Draft, Problem> {
-        let flaw = self.flaw(row, mapping).map(bad_record);
+        let flaw = self.flaw(row, mapping).or_else(|| self.doubt(&row.cells)).map(bad_record);
         match self.draft_of(&row.cells, mapping) {
             Ok(draft) => Ok(Draft { flaw, ..draft }),
             Err(problem) => Err(flaw.unwrap_or(problem)),
@@ -227,6 +227,15 @@ impl Table {
         let (line, _) = (row.line + 1..).zip(lines).find(|(_, it)| self.is_row(it, mapping))?;
         let advice = "remove them, or if it belongs to the cell, use NDJSON";
         Some(format!("line {line} could be a row, but is inside this row's quotes; {advice}"))
+    }
+
+    fn doubt(&self, row: &ByteRecord) -> Option<String> {
+        let mut arguments = self.arguments.iter().filter(|_| self.points_may_group());
+        arguments.find_map(|(column, _, it)| it.doubt(str::from_utf8(row.get(*column)?).ok()?))
+    }
+
+    fn points_may_group(&self) -> bool {
+        self.delimiter != b','
     }
 
     /// A separator too many or too few moves the cells after it, even if the last ones are empty.
@@ -276,7 +285,7 @@ impl Table {
         let mut json = String::from("{");
         for (column, name, parameter) in &self.arguments {
             let value =
-                parameter.read(cell(*column)?, self.delimiter != b',').map_err(bad_record)?;
+                parameter.read(cell(*column)?, self.points_may_group()).map_err(bad_record)?;
             if let Some(value) = value {
                 json.extend([if json.len() > 1 { "," } else { "" }, name, ":", &value]);
             }

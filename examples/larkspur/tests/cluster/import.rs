@@ -369,3 +369,25 @@ fn a_malformed_row_that_keeps_its_id_is_not_missing() {
     }
     assert_eq!(balance(&Client::of(&cluster, 0), "ada"), 1007);
 }
+
+#[test]
+fn one_of_two_equal_rows_of_an_earlier_release_can_be_fixed() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    let transfers = |name: &str| format!("--entity wallet --function transfer --name {name}");
+    import(dir, "a.csv", b"key,to,amount\nada,till,50\n", &transfers("probe"));
+    let note = client.call("note", "$imports/import:probe:0/read", "").body["result"].clone();
+    let hash = &note.as_str().unwrap()[..32];
+    // As commit fb3f8a36 sends them. The first aborts.
+    for number in [1, 2] {
+        let id = format!("import:old:{hash}:{number}");
+        client.call(&id, "wallet/ada/transfer", r#"{"amount":50,"to":"till"}"#);
+        client.commit("top-up", "wallet/ada/deposit", r#"{"amount":200}"#);
+    }
+    for _ in 0..2 {
+        let rows = b"key,to,amount\nada,till,5\nada,till,50\n";
+        let (is_ok, said) = import(dir, "a.csv", rows, &transfers("old"));
+        assert!(is_ok, "{said}");
+        assert_eq!(balance(&client, "till"), 55);
+    }
+}

@@ -1,5 +1,6 @@
 //! What the cluster knows of the earlier runs under one name: the IDs that they noted, and which were used.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::hash::Hash;
@@ -98,8 +99,6 @@ impl History {
 
     /// Has the cluster list the used IDs. The notes may lack some, since commit fb3f8a36 left none.
     pub(super) async fn list(&mut self) -> anyhow::Result<()> {
-        // This waits quietly until the workers run.
-        self.catch_up().await?;
         let ids = patiently(|| self.client.imported_ids(&self.job)).await;
         for id in ids.context("the gateways do not say which rows have run")? {
             self.listed.extend(RowId::parse(&id).filter(|it| !self.noted.contains_key(it)));
@@ -224,6 +223,23 @@ impl History {
             stream::iter(used.into_iter().filter(|it| !self.aborted.contains(&it.to_string())));
         let answers = open.map(ask).buffer_unordered(TUNING.intake.lookups);
         answers.try_filter_map(|id| std::future::ready(Ok(id)))
+    }
+
+    /// Sorts each group's IDs, so that its `rows` take them from the end. If too few rows are left for
+    /// all, they stand for those that committed.
+    pub(super) async fn order_for_rows<Group: Eq + Hash>(
+        &self,
+        groups: &mut HashMap<Group, Vec<RowId>>,
+        rows: &HashMap<Group, usize>,
+    ) -> anyhow::Result<()> {
+        let fewer =
+            groups.iter().filter(|(of, ids)| rows.get(of).is_some_and(|it| *it < ids.len()));
+        let used = self.used(fewer.flat_map(|(_, ids)| ids).copied()).await?;
+        let committed: HashSet<RowId> = self.committed(Vec::from_iter(used)).try_collect().await?;
+        for ids in groups.values_mut() {
+            ids.sort_unstable_by_key(|id| (committed.contains(id), Reverse(id.number)));
+        }
+        Ok(())
     }
 
     fn under(&self, id: impl fmt::Display, call: &Call) -> Call {

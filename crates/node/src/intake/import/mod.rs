@@ -22,6 +22,7 @@ use epochwright_client::Problem;
 use epochwright_engine::Application;
 use serde_json::json;
 use tokio::sync::mpsc;
+use tokio::time::Interval;
 
 use self::history::History;
 use self::plan::Plan;
@@ -122,6 +123,21 @@ impl Refused {
     }
 }
 
+const AWAITS_NOTES: &str = "Waiting for the cluster to say which rows have run.";
+const AWAITS_LISTING: &str = "Waiting for a worker to list the rows that have run. It reads them from \
+                              a new checkpoint, so no row starts while the store is down or full.";
+
+/// Prints the `notice` at each tick until the `step` is done.
+async fn reporting<T>(ticks: &mut Interval, notice: &str, step: impl Future<Output = T>) -> T {
+    let mut step = pin!(step);
+    loop {
+        tokio::select! {
+            done = &mut step => return done,
+            _ = ticks.tick() => eprintln!("{notice}"),
+        }
+    }
+}
+
 /// Fails unless every row committed, so that scripts can tell.
 pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
     let Args { file, mut mapping, partial, refused, cluster } = args;
@@ -143,18 +159,12 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let (began, interval) = (Instant::now(), TUNING.remote.progress_interval);
         let mut ticks = tokio::time::interval_at((began + interval).into(), interval);
         let (mut history, mut aborted) = (History::new(client.clone(), job.clone()), Vec::new());
-        let plan = {
-            let mut planning = pin!(async {
-                history.list().await?;
-                Plan::make(&mut history, &source, partial).await
-            });
-            loop {
-                tokio::select! {
-                    plan = &mut planning => break plan.context(unreadable.clone())?,
-                    _ = ticks.tick() => eprintln!("Waiting for the cluster to say which rows have run."),
-                }
-            }
+        let planning = async {
+            reporting(&mut ticks, AWAITS_NOTES, history.catch_up()).await?;
+            reporting(&mut ticks, AWAITS_LISTING, history.list()).await?;
+            reporting(&mut ticks, AWAITS_NOTES, Plan::make(&mut history, &source, partial)).await
         };
+        let plan = planning.await.context(unreadable.clone())?;
         // A token may allow the calls and nothing else.
         let first_epoch = patiently(|| client.status()).await.ok().and_then(|it| it["epoch"].as_i64());
         let mut sender = Sender::start(client, has_one_function, move |out| read(&source, plan, &job, out).context(unreadable));

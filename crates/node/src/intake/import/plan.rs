@@ -3,7 +3,6 @@
 //! Nothing in a file tells an edited row from a new one. But an edit also takes a row away. So the one rule
 //! is that no row starts while a row that is missing from the file has committed under this name, or still can.
 
-use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
 use anyhow::ensure;
@@ -166,15 +165,9 @@ async fn number_from_notes(history: &History, rows: &mut [Entry]) -> anyhow::Res
     for (id, spelling) in history.noted.iter().filter_map(|(id, it)| Some((*id, (*it)?))) {
         given.entry((id.hash, spelling)).or_default().push(id);
     }
-    // If only some of several equal rows are left, they stand for those that committed.
     let mut counts = HashMap::<(Hash, u64), usize>::new();
     rows.iter().for_each(|it| *counts.entry((it.hash, it.spelling)).or_default() += 1);
-    let fewer = given.iter().filter(|(row, ids)| counts.get(row).is_some_and(|it| *it < ids.len()));
-    let used = history.used(fewer.flat_map(|(_, ids)| ids).copied()).await?;
-    let committed: HashSet<RowId> = history.committed(Vec::from_iter(used)).try_collect().await?;
-    for ids in given.values_mut() {
-        ids.sort_unstable_by_key(|id| (committed.contains(id), Reverse(id.number)));
-    }
+    history.order_for_rows(&mut given, &counts).await?;
     for row in rows.iter_mut().filter(|it| it.may_start) {
         row.number =
             given.get_mut(&(row.hash, row.spelling)).and_then(Vec::pop).map(|it| it.number);

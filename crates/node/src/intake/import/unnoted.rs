@@ -22,7 +22,10 @@ pub(super) async fn adopt(
 ) -> anyhow::Result<()> {
     let mut unclaimed = HashMap::<Hash, Vec<RowId>>::new();
     used.drain().for_each(|id| unclaimed.entry(id.hash).or_default().push(id));
-    unclaimed.values_mut().for_each(|ids| ids.sort_unstable_by(|a, b| b.cmp(a)));
+    let mut counts = HashMap::<Hash, usize>::new();
+    let open = entries.iter().filter(|it| it.number.is_none() && unclaimed.contains_key(&it.hash));
+    open.for_each(|it| *counts.entry(it.hash).or_default() += 1);
+    history.order_for_rows(&mut unclaimed, &counts).await?;
     let (mut rows, mut entries) = (source.rows()?, entries.iter_mut());
     while !unclaimed.is_empty() {
         let (mut groups, mut bytes) = (HashMap::<Hash, Vec<(&mut Entry, Call)>>::new(), 0);
