@@ -15,7 +15,17 @@ The record gets a note of its age at once, since another topic could otherwise t
 Workers now also report how many events they have appended. Worker 0 adds those up since the topic was last at rest, and reports a loss if it has grown by less (`crates/cluster/src/worker/epoch/event_tally.rs`).
 Each append's own offsets would show it sooner, but Kafka mixes the records of several producers. The test is `two_appends_on_the_same_offsets_show_a_loss`. This case was found by reading, and was not run on real processes.
 
-**Cost.** A topic's first events wait for a cut, for up to 0.4 s in an idle cluster.
+**Beside 4,096 other topics with events,** a new one got no record, and was published to without one. A ledger of any fixed size has that case, so now its events wait for a place, like those of a topic that the log refuses.
+A topic whose events had all expired could also lose its place although it had just got new ones. Worker 0 no longer makes such a change.
+The tests are `a_topic_gets_no_event_until_the_ledger_has_room_for_it` and `a_record_does_not_know_of_events_that_are_unpublished_or_beyond_its_ends`.
 
-**Still open.** While 4,096 other topics have events, a new one gets no record, and is published to without one: `a_loss_before_a_topics_first_record_is_an_error` is expected to fail. Waiting for a place would stop its emitters for up to a day.
-The sum misses a loss if at least as many repeats were appended since the topic was at rest. The embedded log's note of each topic's end still shows that one, unless it was put back too.
+**Repeats made up for what a copy lacked.** An append whose answer was lost was stored twice, and counted once. After an append that took several attempts, a worker now reads the topic from just before where it had reached, and counts the copies (`crates/node/src/topics/repeats.rs`).
+`a_repeat_does_not_make_up_for_an_event_that_an_older_copy_lacks` puts a copy back, and drops one answer in a proxy.
+
+**Cost.** A topic's first events wait for a cut, for up to 0.4 s in an idle cluster. Beside 4,096 others they wait until one of those has no events left, and later calls that emit to that topic get `retry` meanwhile.
+An append that was repeated is reported one read later.
+
+**Still open.** Nobody counts an append whose worker's view ends before it is answered. So a loss escapes if such appends fill the whole gap, and no other append lands in it first.
+The next view cannot count them: it finds copies of its events before the reported end, but those are also there if they were stored in time and only their answer was lost.
+Telling the two apart would take a digest of each append in the cuts, and reading them all back at each change of view. That was not built, and no test shows this case.
+The embedded log's note of each topic's end still shows such a loss, unless it was put back too.

@@ -334,7 +334,7 @@ impl ControlLog {
 
     /// For each partition of a topic, an offset that it is known to have reached. It is empty if the
     /// topic is already known to have been replaced.
-    pub(crate) fn topic_reach(&self, topic: &str) -> Vec<u64> {
+    pub fn topic_reach(&self, topic: &str) -> Vec<u64> {
         let (mut ends, record) = (self.topic_ends(topic).to_vec(), self.topics().get(topic));
         if ends.contains(&WENT_BACK) || record.is_some_and(|it| it.loss == Some(Loss::Replaced)) {
             return Vec::new();
@@ -363,6 +363,14 @@ impl ControlLog {
             return Some(Loss::Replaced);
         }
         self.topics().get(topic)?.loss_in(incarnation, bounds)
+    }
+
+    /// A topic that has no events left, and whose place in the ledger another one can take.
+    pub fn spent_topic(&self) -> Option<&Topic> {
+        let (ledger, progress) = (self.topics(), &self.last_cut()?.events);
+        ledger
+            .spent_topics()
+            .find(|it| !ledger.has_newer_events(it, progress, self.all_topic_ends()))
     }
 
     pub(crate) fn topic_requests(&self) -> impl Iterator<Item = &TopicChange> {

@@ -18,6 +18,7 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, Topic};
 use serde::{Deserialize, Serialize};
 
+use super::events::{EventProgress, TopicEnds, raise};
 use crate::tuning::TUNING;
 
 /// The topics share this many notes of their events' ages, since a checkpoint's cut must hold them all.
@@ -46,7 +47,7 @@ pub struct TopicChange {
     pub(crate) topic: Topic,
     /// The number of the record that it replaces, or 0.
     replaces: u64,
-    record: Option<TopicRecord>,
+    pub(crate) record: Option<TopicRecord>,
     /// An operator has given up lost events, so the ends that cuts have reported no longer count.
     pub accepts_loss: bool,
 }
@@ -109,10 +110,24 @@ impl TopicLedger {
         self.records.len() >= TUNING.worker.max_topics
     }
 
-    /// A topic whose events have all expired, and whose place another one can take.
-    pub fn spent_topic(&self) -> Option<&Topic> {
-        let mut records = self.records.iter();
-        records.find(|(_, (_, it))| it.ages.is_empty() && it.loss.is_none()).map(|(topic, _)| topic)
+    /// The topics whose recorded events have all expired, so that others can take their places.
+    pub(super) fn spent_topics(&self) -> impl Iterator<Item = &Topic> {
+        let records = self.records.iter();
+        records.filter(|(_, (_, it))| it.ages.is_empty() && it.loss.is_none()).map(|it| it.0)
+    }
+
+    /// Whether the topic has events that its record does not know of yet, as of a cut with this `progress`.
+    /// It must then keep that record.
+    pub(crate) fn has_newer_events(
+        &self,
+        topic: &str,
+        progress: &EventProgress,
+        earlier: &TopicEnds,
+    ) -> bool {
+        let mut ends = self.get(topic).map(|it| it.ends.clone()).unwrap_or_default();
+        progress.unpublished.contains_key(topic)
+            || progress.ends.contains_key(topic)
+            || raise(&mut ends, earlier.of(topic))
     }
 
     /// A request to replace the topic's present record.
@@ -297,6 +312,20 @@ mod tests {
         let [new, late] = [5, 3].map(|at| ledger.change("a", Some(TopicRecord::new(1, &[at..9]))));
         assert_eq!(ledger.take_cut(0, [&new, &late, &new]), std::slice::from_ref(&new));
         assert_eq!(ledger.get("a").unwrap().start(0), 5);
+    }
+
+    #[test]
+    fn a_record_does_not_know_of_events_that_are_unpublished_or_beyond_its_ends() {
+        let (mut ledger, mut ends) = (TopicLedger::default(), TopicEnds::default());
+        let [quiet, mut waiting, mut published] = <[EventProgress; 3]>::default();
+        pass(&mut ledger, 1, 5);
+        waiting.unpublished.insert("a".into(), 1);
+        assert!(ledger.has_newer_events("a", &waiting, &ends));
+        for (end, is_newer) in [(5, false), (6, true)] {
+            published.note_ends(&"a".into(), &[end]);
+            ends.add(&published, &[], 0);
+            assert_eq!(ledger.has_newer_events("a", &quiet, &ends), is_newer);
+        }
     }
 
     #[test]

@@ -90,6 +90,8 @@ pub enum Event {
         view: ViewNumber,
         topic: Topic,
         ends: Vec<u64>,
+        /// The partition and the epoch of each other copy of those events that a failed attempt may have stored.
+        repeats: Vec<(usize, Epoch)>,
     },
 
     Frame(PeerFrame),

@@ -376,16 +376,6 @@ async fn a_repeat_of_a_purged_event_is_not_counted() {
     assert_eq!(topic["events"], 1, "the repeats were counted");
 }
 
-/// A known issue: see journal/bugs/K7.md. A topic has events and no record while the ledger is full.
-#[tokio::test]
-#[should_panic(expected = "a reader was let past the gap")]
-async fn a_loss_before_a_topics_first_record_is_an_error() {
-    let (cluster, gateway) = Cluster::start().await;
-    publish(&cluster, 0..3);
-    cluster.change(|state| state.first_event = 2);
-    assert_eq!(Client::new(gateway).get(ALL).await.status, 503, "a reader was let past the gap");
-}
-
 async fn count_around_a_filler(later_events: u64) {
     let (cluster, gateway) = Cluster::start().await;
     let client = Client::new(gateway);

@@ -6,7 +6,7 @@ use anyhow::Context;
 use epochwright_cluster::{Loss, TopicRecord};
 use epochwright_log::{LogError, Offset, Start, digest, records_at};
 
-use super::scan::Stored;
+use super::scan::{Stored, scan};
 use super::{Survey, Topic};
 use crate::remote::{ClusterArgs, through_outage};
 
@@ -85,6 +85,6 @@ async fn starts_after(
             starts[it.partition] = (it.offset + 1, Some(digest(it.bytes)));
         }
     };
-    topic.scan_as(new, bounds, &[]..&doubtful, pass_purged).await?;
+    scan(&*topic.log.topics(), topic.name, new, bounds, &[]..&doubtful, pass_purged).await?;
     Ok(starts)
 }

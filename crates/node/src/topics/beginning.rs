@@ -3,15 +3,18 @@
 //! A first record takes the log's word for that. If it came after the first events, any that were lost by
 //! then would pass for dropped ones.
 
-use epochwright_cluster::ControlLog;
 use epochwright_log::LogError;
 
 use super::{Survey, Topic};
 
 impl Topic<'_> {
-    /// Returns once the topic has a record, or the ledger has no room for one.
+    /// Returns once the topic has a record. Fails while the ledger has no room for one.
     pub(crate) async fn begin(self) -> Result<(), LogError> {
-        while awaits_record(&self.control.borrow(), self.name) {
+        while self.control.borrow().topics().get(self.name).is_none() {
+            if self.control.borrow().topics().is_full() {
+                // The log need not have a topic that must wait.
+                self.make_room()?;
+            }
             let Survey { ledger, bounds, record, .. } = self.survey().await?;
             let Some(mut record) = record else {
                 // Only a topic that exists has a record.
@@ -32,9 +35,4 @@ impl Topic<'_> {
         }
         Ok(())
     }
-}
-
-pub(crate) fn awaits_record(control: &ControlLog, topic: &str) -> bool {
-    let ledger = control.topics();
-    ledger.get(topic).is_none() && (!ledger.is_full() || ledger.spent_topic().is_some())
 }

@@ -11,6 +11,7 @@ pub(crate) mod accept_loss;
 pub(crate) mod beginning;
 pub(crate) mod keeper;
 mod purge;
+pub(crate) mod repeats;
 mod scan;
 
 use std::ops::Range;
@@ -93,8 +94,7 @@ impl Topic<'_> {
     /// Returns once the `ledger` has moved on, in this way or in another, or has room for this topic.
     async fn propose(self, ledger: &TopicLedger, mut change: TopicChange) -> Result<(), LogError> {
         if !ledger.allows(&change) {
-            let full = || LogError::Refused("too many other topics have events".into());
-            change = ledger.change(ledger.spent_topic().ok_or_else(full)?, None);
+            change = self.make_room()?;
         }
         let request = ControlRecord::TopicChange(change.clone());
         self.log.append(Stream::Control, request.encode().into()).await?;
@@ -104,6 +104,13 @@ impl Topic<'_> {
             Ok(Ok(_)) => Ok(()),
             _ => Err(LogError::Unavailable("no epoch has recorded the change".into())),
         }
+    }
+
+    /// The change that frees a place in a full ledger.
+    fn make_room(self) -> Result<TopicChange, LogError> {
+        let full = || LogError::Refused("too many other topics have events".into());
+        let control = self.control.borrow();
+        Ok(control.topics().change(control.spent_topic().ok_or_else(full)?, None))
     }
 
     /// `accepted` must come from the ledger.

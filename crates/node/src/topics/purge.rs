@@ -14,7 +14,7 @@ use epochwright_log::{LogError, Offset, Stream};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::scan::Stored;
+use super::scan::{Stored, scan};
 use super::{Survey, Topic};
 use crate::remote::through_outage;
 use crate::tuning::TUNING;
@@ -149,7 +149,8 @@ impl Topic<'_> {
         visit: impl FnMut(Stored),
     ) -> Result<bool, LogError> {
         let Survey { bounds, record, .. } = self.survey().await?;
-        self.scan_as(&record.unwrap_or_default(), &bounds, within, visit).await
+        scan(&*self.log.topics(), self.name, &record.unwrap_or_default(), &bounds, within, visit)
+            .await
     }
 
     async fn drop_and_fence(self, search: &Search, fence: &Fence) -> Result<u64, LogError> {

@@ -34,12 +34,16 @@ async fn serve(
     Ok(url)
 }
 
-async fn check_out(client: &Client, orders: std::ops::Range<u64>) {
+pub(crate) async fn check_out(client: &Client, orders: std::ops::Range<u64>) {
     let call = |n: u64| client.entity::<Invoice>(&n.to_string()).check_out("card".into(), n);
     JoinSet::from_iter(orders.map(call)).join_all().await.into_iter().for_each(Result::unwrap);
 }
 
-async fn read(client: &Client, topic: &str, after: Option<String>) -> Result<Vec<Event>, Error> {
+pub(crate) async fn read(
+    client: &Client,
+    topic: &str,
+    after: Option<String>,
+) -> Result<Vec<Event>, Error> {
     let (mut reader, mut events) = (client.events(topic).after(after).until_now(), Vec::new());
     while let Some(event) = reader.next().await? {
         events.push(event);

@@ -2,6 +2,7 @@
 
 mod actions;
 mod events;
+mod hidden_losses;
 
 use std::time::Duration;
 

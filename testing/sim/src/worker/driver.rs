@@ -181,7 +181,7 @@ impl Driver {
             Effect::Publish { view, topic, chunks } => {
                 host.spawn(&self.shard_readers, async move |host| {
                     let ends = host.world.publish((node, view), &topic, &chunks).await;
-                    host.tell(Event::Published { view, topic, ends });
+                    host.tell(Event::Published { view, topic, ends, repeats: Vec::new() });
                 });
             }
             Effect::ReadPieces { view, shard, offsets } => {

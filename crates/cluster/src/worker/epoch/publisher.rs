@@ -23,6 +23,8 @@ use crate::{EventProgress, ViewNumber};
 
 pub(crate) struct Publisher {
     view: ViewNumber,
+    /// The last epoch whose events an earlier view may have published.
+    inherited: Epoch,
     /// The last epoch whose events may leave.
     confirmed: Epoch,
     /// None of them is empty.
@@ -48,7 +50,7 @@ impl Publisher {
     /// Starts with what recovery has left in the outboxes, up to `confirmed`, whose cut counts.
     pub(crate) fn new(cx: &Context, view: ViewNumber, confirmed: Epoch) -> Self {
         let (backlogs, news, counts) = Default::default();
-        let mut publisher = Self { view, confirmed, backlogs, news, counts };
+        let mut publisher = Self { view, inherited: confirmed, confirmed, backlogs, news, counts };
         let mut chunks = Vec::from_iter(cx.engine.unpublished_events());
         chunks.sort_by_key(|chunk| chunk.epoch);
         publisher.add(chunks, cx.now.elapsed);
@@ -89,12 +91,22 @@ impl Publisher {
         }
     }
 
-    pub(crate) fn published(&mut self, cx: &mut Context, topic: &Topic, ends: &[u64]) {
+    pub(crate) fn published(
+        &mut self,
+        cx: &mut Context,
+        topic: &Topic,
+        ends: &[u64],
+        repeats: &[(usize, Epoch)],
+    ) {
         let backlog = self.backlogs.get_mut(topic).expect("it had an append in flight");
         let (mut events, waited) = (0, cx.now.elapsed - backlog.chunks[0].1);
         let mut least_ends = std::mem::take(&mut backlog.reached);
         least_ends.resize(ends.len(), 0);
         let (mut counts, mut ends) = (vec![0; ends.len()], ends.to_vec());
+        for &(partition, _) in repeats.iter().filter(|(_, epoch)| *epoch > self.inherited) {
+            counts[partition] += 1;
+            least_ends[partition] += 1;
+        }
         for (chunk, _) in backlog.chunks.drain(..std::mem::take(&mut backlog.in_flight)) {
             backlog.bytes -= chunk.bytes.len();
             let (count, partition) =

@@ -1,0 +1,129 @@
+//! Losses of events that a topic's bounds do not show.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Result;
+use epochwright_cluster::{ControlLog, ControlRecord, TopicChange, TopicLedger, TopicRecord};
+use epochwright_infra::Cluster;
+use epochwright_log::{Log, Stream};
+use futures::StreamExt;
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
+
+use crate::events::{check_out, read};
+use crate::{eventually, start};
+
+/// Passes a connection on to the log. If `loses` is set, the answer to the next events does not come back.
+async fn relay(mut worker: TcpStream, log: String, loses: Arc<AtomicBool>) -> Result<()> {
+    let mut log = TcpStream::connect(log).await?;
+    let (mut asked, mut answer, mut is_doomed) = (Vec::new(), [0; 4096], false);
+    let has = |bytes: &[u8], word: &[u8]| bytes.windows(word.len()).any(|it| it == word);
+    loop {
+        let old = asked.len();
+        asked.reserve(1 << 16);
+        tokio::select! {
+            count = worker.read_buf(&mut asked) => {
+                anyhow::ensure!(count? > 0);
+                is_doomed |= has(&asked[..old.min(100)], b"charges")
+                    && has(&asked[old..], b"position")
+                    && loses.swap(false, Ordering::SeqCst);
+                log.write_all(&asked[old..]).await?;
+            }
+            count = log.read(&mut answer) => {
+                let count = count?;
+                anyhow::ensure!(count > 0 && !is_doomed);
+                worker.write_all(&answer[..count]).await?;
+            }
+        }
+    }
+}
+
+async fn get_all(cluster: &Cluster) -> reqwest::Response {
+    let url = format!("{}/v1/events/charges?follow=false", cluster.manifest().gateways[0]);
+    reqwest::get(&url).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_does_not_make_up_for_an_event_that_an_older_copy_lacks() -> Result<()> {
+    let (dir, mut cluster, client) = start(&["--workers", "1", "--no-restart"])?;
+    let worker = cluster.manifest().process("worker-0")?.clone();
+    let log = worker.option("--log")?.rsplit('/').next().unwrap().to_owned();
+    let (listener, loses) = (TcpListener::bind("127.0.0.1:0").await?, Arc::<AtomicBool>::default());
+    let proxy = listener.local_addr()?.to_string();
+    let mut command = Command::new(&worker.command[0]);
+    command.args(worker.command[1..].iter().map(|it| it.replace(&log, &proxy))).kill_on_drop(true);
+    let switch = loses.clone();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(relay(socket, log.clone(), switch.clone()));
+        }
+    });
+    cluster.kill("worker-0")?;
+    let _worker = command.spawn()?;
+
+    check_out(&client, 0..1).await;
+    read(&client, "charges", None).await?;
+    loses.store(true, Ordering::SeqCst);
+    check_out(&client, 1..2).await;
+    assert!(read(&client, "charges", None).await?.len() > 2, "a repeat alone is no loss");
+    let (topic, older) = (dir.path().join("log-0/topics/charges"), dir.path().join("older"));
+    assert!(Command::new("cp").arg("-a").args([&topic, &older]).status().await?.success());
+    check_out(&client, 2..3).await;
+    read(&client, "charges", None).await?;
+
+    cluster.kill("log-0")?;
+    fs::remove_dir_all(&topic)?;
+    fs::remove_dir_all(dir.path().join("log-0/topic-ends"))?;
+    fs::rename(older, topic)?;
+    cluster.revive("log-0")?;
+    loses.store(true, Ordering::SeqCst);
+    check_out(&client, 3..4).await;
+    eventually("it names the loss", async || {
+        let response = get_all(&cluster).await;
+        assert_eq!(response.status(), 503, "a reader was let past the gap");
+        response.text().await.unwrap().contains("accept-loss charges")
+    })
+    .await;
+    Ok(())
+}
+
+/// It is empty if a trim overtakes the reader.
+async fn ledger(log: &dyn Log) -> TopicLedger {
+    let (bounds, mut control) = (log.bounds(Stream::Control).await.unwrap(), ControlLog::default());
+    let mut records = log.read(Stream::Control, bounds.start).take(bounds.count());
+    while let Some(Ok(record)) = records.next().await {
+        control.accept(record.offset, &ControlRecord::decode(&record.bytes).unwrap());
+    }
+    control.topics().clone()
+}
+
+async fn propose(log: &dyn Log, change: TopicChange) {
+    log.append(Stream::Control, ControlRecord::TopicChange(change).encode().into()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_topic_gets_no_event_until_the_ledger_has_room_for_it() -> Result<()> {
+    let (_dir, cluster, client) = start(&["--workers", "1"])?;
+    let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
+    let log = &*epochwright_log::connect(&log).await?;
+    let (empty, mut record) = (TopicLedger::default(), TopicRecord::default());
+    empty.age(&mut record, std::slice::from_ref(&(0..1)), None);
+    let other = |number: u32| empty.change(&format!("other-{number}"), Some(record.clone()));
+    join_all((0..4096).map(|it| propose(log, other(it)))).await;
+    eventually("the ledger is full", async || ledger(log).await.is_full()).await;
+
+    check_out(&client, 0..1).await;
+    let status = get_all(&cluster).await.status();
+    assert_eq!(log.topics().bounds("charges").await?, [], "nothing would show the loss of these");
+    assert_eq!(status, 503);
+    eventually("the event is served", async || {
+        propose(log, ledger(log).await.change("other-0", None)).await;
+        get_all(&cluster).await.text().await.unwrap().contains("position")
+    })
+    .await;
+    Ok(())
+}
