@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochwright_cluster::{ControlLog, TopicRecord};
-use epochwright_log::{LogError, Offset, Record, Topics, records_at};
+use epochwright_log::{LogError, Offset, Record, TopicRecords, Topics, records_at};
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use hyper::StatusCode;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -124,7 +125,7 @@ impl Kept {
         let unread = |cursor: &Cursor, at: usize| cursor.next[at]..self.bounds[at].end;
         let mut events = 0;
         if cursor.distance_to(&self.ends()) > 0 {
-            events = in_turn(self.count_first(topics, topic, cursor)).await?;
+            events = in_turn(self.count_first(|from| topics.peek(topic, from), cursor)).await?;
         }
         let lasts = partitions.map(|at| unread(cursor, at).next_back()).collect();
         events += cursor.distance_to(&self.ends());
@@ -137,23 +138,33 @@ impl Kept {
         Ok(events)
     }
 
-    /// Moves the cursor over the next records, and returns how many of them a reader would get. Fillers and
-    /// hidden repeats come soon after a drop, so it need not read far.
+    /// Moves the cursor over each partition's next records, and returns how many of them a reader would get.
+    /// Fillers and hidden repeats come soon after a drop, so it need not read far.
     async fn count_first(
         &self,
-        topics: &dyn Topics,
-        topic: &str,
+        peek: impl Fn(&[Offset]) -> BoxStream<'static, Result<TopicRecords, LogError>>,
         cursor: &mut Cursor,
     ) -> Result<u64, LogError> {
-        let (ends, mut batches) = (self.ends(), topics.peek(topic, &cursor.next));
-        let (mut events, mut read) = (0, 0);
-        while cursor.distance_to(&ends) > 0 && read < TUNING.events.counted_bytes {
+        let (ends, limit) = (self.ends(), TUNING.events.counted_bytes);
+        let (mut batches, mut next_reader) = (peek(&cursor.next), limit);
+        let (mut events, mut read) = (0, vec![0; ends.len()]);
+        loop {
+            let total: usize = read.iter().sum();
+            let has_had_share = |at: usize| total >= limit && read[at] >= limit / ends.len();
+            let next = |at: usize| if has_had_share(at) { ends[at] } else { cursor.next[at] };
+            if (0..ends.len()).all(|at| next(at) >= ends[at]) {
+                break;
+            } else if total >= next_reader {
+                // A new reader leaves out the partitions that would crowd out the others.
+                batches = peek(&Vec::from_iter((0..ends.len()).map(next)));
+                next_reader = total + limit;
+            }
             let records = match batches.next().await {
                 None | Some(Err(LogError::Corrupt(_))) => break,
                 Some(records) => records?,
             };
             for (at, Record { offset, bytes }) in records {
-                read += bytes.len();
+                read[at] += bytes.len();
                 if offset < ends[at] {
                     (cursor.next[at], cursor.marks[at]) = (offset + 1, Some(Mark::of(&bytes)));
                     let fence = self.record.fence_at(at, offset).unwrap_or(0);
@@ -194,3 +205,28 @@ const UNCHECKED: Refusal = Refusal::fixed(
     "this cursor cannot be checked, because the log has lost or damaged its event; if this lasts, \
      repair the log, or remove each `.` and its eight digits from the cursor to go on unchecked",
 );
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_filler_is_not_counted_although_another_partition_gives_megabytes_first() {
+        let event =
+            Bytes::from(format!(r#"{{"position":[1,2],"value":"{}"}}"#, "x".repeat(1 << 20)));
+        let partitions = [vec![event.clone(); 1000], vec![r#"{"filler":1}"#.into(), event]];
+        let peek = |from: &[Offset]| {
+            let records = partitions.iter().enumerate().flat_map(|(at, records)| {
+                let records = (0..).zip(records.clone()).skip(from[at] as usize).take(10);
+                records.map(move |(offset, bytes)| Ok(vec![(at, Record { offset, bytes })]))
+            });
+            futures::stream::iter(Vec::from_iter(records)).boxed()
+        };
+        let (incarnation, last_dropped, record) = Default::default();
+        let kept = Kept { incarnation, bounds: vec![0..1000, 0..2], last_dropped, record };
+        let mut cursor = Cursor::new("a", 0, vec![0; 2]);
+        cursor.marks = vec![None; 2];
+        let counted = kept.count_first(peek, &mut cursor).await.unwrap();
+        assert_eq!(counted + cursor.distance_to(&kept.ends()), 1001);
+    }
+}
