@@ -44,10 +44,13 @@ impl Seats {
         *configured != self.configured && configured.iter().all(|it| self.configured.contains(it))
     }
 
-    /// The addresses on the last command line whose seats have gone to others since.
+    /// The addresses on the last command line whose seats may have gone to others since. A seat's first
+    /// holder has the generation 1 until it passes the guard again, and any successor has a later one.
     pub(super) fn superseded(&self) -> impl Iterator<Item = (usize, String)> {
         let configured = self.configured.iter().cloned().enumerate();
-        configured.filter(|(number, address)| *address != self.held[*number].address)
+        configured.filter(|(number, address)| {
+            *address != self.held[*number].address && self.held[*number].generation > 1
+        })
     }
 
     /// An address on the command line overrides one that was learnt only if it has been edited.
