@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_infra::Cluster;
 use epochwright_local::Role;
+use epochwright_local::processes::{Signal, signal};
 use epochwright_snapshot::Part;
 use tempfile::TempDir;
 
@@ -188,4 +189,37 @@ fn no_worker_stops_for_one_endpoints_denial_while_the_other_is_late() {
     site.s3.delay(None);
     site.deposit();
     assert_eq!(site.client.commit("sum", "wallet/ada/get", "")["balance"], site.deposits);
+}
+
+#[test]
+fn a_worker_that_wakes_in_its_audit_reports_no_loss() {
+    static AUDITOR: OnceLock<usize> = OnceLock::new();
+    let mut site = Site::start();
+    // An audit reads the store's claim just before it lists the store.
+    site.s3.delay(Some(|endpoint, name| {
+        Duration::from_secs((name == "cluster" && AUDITOR.set(endpoint).is_ok()).into())
+    }));
+    let auditor = eventually("an audit", || {
+        site.deposit();
+        AUDITOR.get().copied()
+    });
+    let (pid, name) = (site.workers[auditor].id(), format!("worker-{auditor}"));
+    // It loses its connection to the log, so no view waits in its socket.
+    site.cluster.freeze("log-0").unwrap();
+    signal(pid, Signal::SIGSTOP);
+    site.cluster.kill("log-0").unwrap();
+    site.cluster.revive("log-0").unwrap();
+    eventually("its eviction", || evicted_alive(&site.cluster).contains(&name).then_some(()));
+    site.deposit_until_saved();
+
+    // It finds its checkpoint gone, as after a clean-up, and hears from the log a little later.
+    site.s3.make_liar(auditor);
+    site.cluster.freeze("log-0").unwrap();
+    signal(pid, Signal::SIGCONT);
+    std::thread::sleep(Duration::from_secs(1));
+    site.cluster.thaw("log-0").unwrap();
+    site.deposit();
+    let log =
+        std::fs::read_to_string(&site.cluster.manifest().process(&name).unwrap().log_file).unwrap();
+    assert!(!log.contains("no worker could recover"), "{log}");
 }
