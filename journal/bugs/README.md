@@ -53,6 +53,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L41](L41.md) | A change to what was passed through `self` was lost | fixed |
 | [L44](L44.md) | `--keep-for` removed fresh backups when a standstill ended | fixed |
 | [L43](L43.md) | A change to an `attrs` record that was passed through `self` was lost | fixed |
+| [L45](L45.md) | An accepted replay lost its events | fixed |
 
 ## Wrong answers
 

@@ -10,7 +10,7 @@ pub(crate) struct Counter {
     version: String,
     /// Workers that differ in this are an application that is not deterministic.
     stride: u8,
-    functions: [Function; 5],
+    functions: [Function; 6],
 }
 
 impl Counter {
@@ -20,7 +20,7 @@ impl Counter {
         Self {
             version,
             stride,
-            functions: ["add", "time", "add_later", "add_and_fill", "add_entry"].map(function),
+            functions: ["add", "time", "add_later", "add_and_fill", "add_entry", "add_and_emit"].map(function),
         }
     }
 }
@@ -57,6 +57,9 @@ impl Application for Counter {
             _ => self.stride,
         };
         scope.write(COUNT, &[count]);
+        if self.functions[usize::from(call.function.0)].name == "add_and_emit" {
+            scope.emit("counts", count.to_string().as_bytes());
+        }
         Ok(count.to_string().as_bytes().into())
     }
 }

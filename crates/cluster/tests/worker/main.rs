@@ -19,6 +19,7 @@
 //! | `call-time ID [shard=]` | append a call that returns the cluster's time |
 //! | `call-later ID` | append a call that sets a timer, which adds as soon as it can |
 //! | `call-entry ID` | append a call that also puts 1 MB into a sorted map |
+//! | `call-event ID` | append a call that also emits the count |
 //! | `busy` | from now on, workers count all the time that passes as work |
 //! | `call-large ID` | append a call that also writes 10 kB |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
@@ -108,6 +109,7 @@ impl Runner for World {
             }
             ("call-later", [id]) => self.call_other("add_later", 0, id),
             ("call-entry", [id]) => self.call_other("add_entry", 0, id),
+            ("call-event", [id]) => self.call_other("add_and_emit", 0, id),
             ("busy", []) => self.is_busy = true,
             ("call-large", [id]) => self.call_other("add_and_fill", 0, id),
             ("run", []) => self.pass(10),
@@ -210,6 +212,7 @@ scenarios! {
     trimming_behind_a_slow_audit
     divergence
     accepted_divergence
+    accepted_divergence_with_events
     versions
     lost_version
     lost_version_without_checkpoint

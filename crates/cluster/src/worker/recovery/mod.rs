@@ -258,7 +258,10 @@ impl Recovery {
             return Err(other_version(cx, accepted.cut()));
         }
         self.deferred = report.deferred;
-        cx.engine.remove_published(epoch, &accepted.cut().events.unpublished);
+        // The cuts speak only of the first run's events.
+        if !self.has_diverged {
+            cx.engine.remove_published(epoch, &accepted.cut().events.unpublished);
+        }
         cx.engine.set_savepoint(epoch, epoch);
         self.times.replayed_epochs += 1;
         if report.digest != accepted.cut().digest {

@@ -54,7 +54,13 @@ impl World {
             Effect::ReadShard { view, shard, from } => {
                 self.node(name).readers.insert(shard, (view, from));
             }
-            Effect::Publish { .. } => unreachable!("the counter emits nothing"),
+            Effect::Publish { view, topic, chunks } => {
+                for event in chunks.iter().flat_map(|it| it.records()) {
+                    self.say(name, format!("publishes {}", String::from_utf8_lossy(event.json)));
+                }
+                let ends = vec![self.control.records.len() as u64];
+                self.tell(name, Event::Published { view, topic, ends, repeats: Vec::new() });
+            }
             Effect::AppendPiece { append, record } => {
                 self.say(name, format!("appends output to shard {}", append.shard));
                 let records = &mut self.shards[usize::from(append.shard)].records;
