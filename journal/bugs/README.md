@@ -268,7 +268,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H92](H92.md) | One slow name could keep all workers from joining | fixed |
 | [H93](H93.md) | Two live OSDs waited for a dead one | fixed |
 | [H94](H94.md) | One nearly full disk and one dead replica stopped all commits | fixed |
-| [H95](H95.md) | A loop over 30,000 entities once got no final reply | open |
+| [H95](H95.md) | A loop over 30,000 entities once got no final reply | fixed |
 | [H98](H98.md) | A starved store got nearly all workers evicted | partly fixed |
 | [H99](H99.md) | Slow listings made the next recovery long | fixed |
 

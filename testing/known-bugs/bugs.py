@@ -27,7 +27,6 @@ BUGS = [
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
     Bug("reboot", "rebooted-replica-waits-for-both-others.py"),
     Bug("screening", "quick-kills-start-screening.py", is_intermittent=True),
-    Bug("H95", "long-loop-gets-no-final-reply.py", is_intermittent=True),
     Bug("K40", "hang-outside-a-function-is-noticed-late.py", is_intermittent=True),
     Bug("K41", "starved-worker-notices-a-loop-late.py"),
     Bug("K42", "slow-function-holds-up-all-calls.py"),

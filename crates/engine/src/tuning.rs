@@ -58,6 +58,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         isolated_retry_rounds: 32,
         isolated_retry_time: Duration::from_millis(50),
         max_stalled_retry_time: Duration::from_secs(4),
+        max_missed_turns: 16,
         max_budget_waits: 128,
         max_waiting_for_store: 1024,
         max_waiting_for_topics: 256,
@@ -86,6 +87,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         burst_epochs: 4,
         max_bytes: crate::limits::TRANSACTION_BYTES,
         slow_time_used: 250,
+        unmetered_tries: 8,
         rest_epochs: 6,
     },
     run: Run {
@@ -271,6 +273,9 @@ pub(crate) struct Commit {
     pub(crate) isolated_retry_time: Duration,
     /// The same for the rounds that a suspect has earned by stalls, which only one epoch can give it.
     pub(crate) max_stalled_retry_time: Duration,
+    /// A worker remembers what a suspect needs for this many epochs without a run. That outlasts the
+    /// turns of other workers, and its function's rest.
+    pub(crate) max_missed_turns: Epoch,
     /// A transaction is shed after it has waited this many epochs for a time budget, so that a
     /// backlog ends.
     pub(crate) max_budget_waits: u16,
@@ -341,6 +346,9 @@ pub(crate) struct Budget {
     /// Once a request has used this many thousandths of one run's limit, it is listed for operators, and
     /// the serial lane is not divided while it is there.
     pub(crate) slow_time_used: u16,
+    /// After this many epochs of a call, or runs of a read, every run is [metered](crate::Monitor::meter).
+    /// That takes two system calls, which nearly all requests are so spared.
+    pub(crate) unmetered_tries: u32,
     /// The serial lane leaves a function out for this many epochs after each of its slow calls.
     pub(crate) rest_epochs: crate::Epoch,
     /// An account is exhausted after this much output, however few calls produced it.

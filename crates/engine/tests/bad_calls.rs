@@ -150,3 +150,21 @@ fn other_calls_commit_between_the_runs_of_a_long_isolated_retry() {
         assert!(has_finished, "{function}");
     }
 }
+
+#[test]
+fn a_suspect_keeps_what_it_has_found_while_another_worker_has_its_turn() {
+    let time_beside = |others: usize| {
+        let (mut cluster, began) = (cluster(), CLOCK.get());
+        let decide = |id: usize| {
+            let request = cluster.engines[0].request_hash(&id.to_string());
+            (request, QuarantineDecision::IsolatedRetry(1 + u16::from(id > 0)))
+        };
+        let decisions = Vec::from_iter((0..=others).map(decide));
+        let mut suspect = Some(("loop", "0".to_owned()));
+        let mut next =
+            || cluster.run(&Input { decisions: decisions.clone(), ..input(suspect.take()) });
+        assert!((0..220).any(|_| committed(&next()) == 1), "beside {others}");
+        CLOCK.get() - began
+    };
+    assert_eq!([1, 20].map(time_beside), [time_beside(0); 2]);
+}

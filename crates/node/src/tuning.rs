@@ -245,6 +245,9 @@ pub(crate) struct GuardTuning {
     pub(crate) report_timeout: Duration,
     /// How often the running call is checked. It bounds how far a call can exceed its memory limit.
     pub(crate) watchdog_tick: Duration,
+    /// A metered run counts for at least this, since the workers exchange messages for each. That bounds the
+    /// runs of one call.
+    pub(crate) shortest_run: Duration,
     /// A usual run ends after this many times `--call-time` on the clock, however little CPU it has got.
     pub(crate) starved_call_times: u32,
     /// How long a crashed thread waits for the watchdog. The crash may have broken the watchdog
@@ -616,6 +619,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         report_retry_pause: Duration::from_millis(50),
         report_timeout: Duration::from_secs(2),
         watchdog_tick: Duration::from_millis(25),
+        shortest_run: Duration::from_millis(1),
         starved_call_times: 5,
         suspension: Duration::from_secs(10),
         min_hang: Duration::from_secs(2),

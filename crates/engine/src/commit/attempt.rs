@@ -56,8 +56,12 @@ pub(crate) struct Attempt {
     pub(super) is_suspect: bool,
     /// One of its runs was an [overdraft](super::budget), so it makes no run that it can do without.
     pub(super) is_slow: bool,
+    /// It did not only seem so, on a worker that was frozen or starved.
+    pub(super) is_slow_itself: bool,
     /// What its runs had used of their limit before this epoch.
     time_used_before: u16,
+    /// It waits for the store, a topic or other calls, so its runs are not counted.
+    is_waiting: bool,
     /// One of its runs lacked an entity, so it is eligible for a second dry run.
     lacks: bool,
     second_dry_run: Option<SecondDryRun>,
@@ -154,6 +158,8 @@ impl Attempt {
             must_finish,
             is_suspect,
             is_slow: false,
+            is_slow_itself: false,
+            is_waiting: false,
             lacks: false,
             second_dry_run: None,
         }
@@ -203,8 +209,11 @@ impl Attempt {
     }
 
     pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
-        if reason.is_wait() {
-            self.transaction.refund_time(self.time_used_before);
+        self.is_waiting = reason.is_wait();
+        if self.is_waiting {
+            // Without a footprint it gets no copies, and must find them all again.
+            let starts_over = self.footprint.bytes() == 0;
+            self.transaction.refund_time(if starts_over { 0 } else { self.time_used_before });
         }
         self.status = match self.must_finish {
             true => Status::Ready,
@@ -216,11 +225,6 @@ impl Attempt {
                 status => status,
             },
         };
-    }
-
-    /// Whether it is slow, and did not only seem so on a worker that was frozen or starved.
-    pub(super) fn is_slow_itself(&self) -> bool {
-        self.is_slow && self.transaction.history.time_used > 0
     }
 
     /// Sheds it with this answer.
@@ -242,6 +246,10 @@ impl Attempt {
         if mode == RunMode::Optimistic {
             runner.rows = runner.rows.max(Rows::MaybeStale);
         }
+        let is_metered = self.transaction.order.age() >= TUNING.budget.unmetered_tries;
+        if is_metered {
+            runner.monitor.meter();
+        }
         let run = runner.run(&self.transaction, mode, is_isolated_retry, |key| view(key, state));
         let (now, cost) = (runner.monitor.elapsed(), stats.cost(self.transaction.function));
         let took = now - budget.since;
@@ -256,14 +264,18 @@ impl Attempt {
                 took,
             );
         }
-        if budget.charge(self.budget_key(), now, run.output) {
+        if budget.charge(self.budget_key(), now, run.output) || is_metered {
             let before = self.transaction.history.time_used;
-            self.transaction.use_time(took, &*runner.monitor);
-            if run.needs_serial_rows {
+            let used = runner.monitor.take_time_used(self.transaction.request, took);
+            self.transaction.use_time(used, &*runner.monitor);
+            if run.needs_serial_rows || self.is_waiting {
                 self.transaction.refund_time(before);
             }
-            self.is_slow |= policy.note_time(self.budget_key(), took);
-            if self.is_slow_itself() {
+            let is_overdraft = policy.note_time(self.budget_key(), took);
+            self.is_slow |= is_overdraft;
+            // The shortest run may count for one.
+            if is_overdraft && used > 1 {
+                self.is_slow_itself = true;
                 policy.slow_flows.insert(self.transaction.flow());
             }
         }

@@ -25,8 +25,8 @@
 //! Once it has finished there, its function rests for a few epochs, in which others get their replies.
 //!
 //! A call may need many runs. Once those have taken [`RUNS_OF_TIME`] times the limit on one run, it is
-//! set aside, so every call ends within a bounded time. Long runs count [several times](LONG_RUN_WEIGHT).
-//! Runs that end in a wait are not counted, since the
+//! set aside. [No run is free](Monitor::meter), so every call ends within a bounded time. Long runs count
+//! [several times](LONG_RUN_WEIGHT). Runs that a wait has wasted are not counted, since the
 //! wait is not the call's fault, and has a limit of its own after which the call is only shed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -45,10 +45,9 @@ const LONG_RUN: u16 = 125;
 const LONG_RUN_WEIGHT: u16 = 4;
 
 impl Transaction {
-    /// Counts a slow run against the limit on all of its runs.
-    pub(crate) fn use_time(&mut self, took: Duration, monitor: &dyn Monitor) {
+    /// Counts a run's [share](Monitor::take_time_used) against the limit on all of its runs.
+    pub(crate) fn use_time(&mut self, used: u16, monitor: &dyn Monitor) {
         let before = self.history.time_used;
-        let used = monitor.take_time_used(self.request, took);
         let weight = if used > LONG_RUN { LONG_RUN_WEIGHT } else { 1 };
         self.history.time_used = before.saturating_add(used.saturating_mul(weight));
         if (before.saturating_add(1)..=self.history.time_used)
@@ -60,8 +59,8 @@ impl Transaction {
 
     /// Takes back the time since `before`. The request stays known as slow.
     pub(crate) fn refund_time(&mut self, before: u16) {
-        let used = &mut self.history.time_used;
-        *used = before.max(TUNING.budget.slow_time_used).min(*used);
+        let (used, slow) = (&mut self.history.time_used, TUNING.budget.slow_time_used);
+        *used = if *used < slow { before } else { before.max(slow) };
     }
 
     pub(crate) fn is_out_of_time(&self) -> bool {

@@ -159,6 +159,9 @@ impl Serial {
             } else {
                 attempt.defer_or_shed(reason, cx);
             }
+            if attempt.is_suspect && matches!(attempt.status, Status::Deferred(_)) {
+                cx.policy.note_deferred_suspect(attempt.transaction.request, &attempt.footprint);
+            }
             self.done.push(attempt);
         }
         let holder = self.queue.first().map(|attempt| attempt.transaction.order);
@@ -211,6 +214,13 @@ impl Serial {
             attempt.defer_or_shed(DeferReason::Failed(cause), cx);
             return None;
         }
+        if attempt.is_suspect
+            && !attempt.must_finish
+            && let Some(footprint) = cx.policy.take_lost_footprint(attempt.transaction.request)
+        {
+            attempt.footprint = footprint;
+            return Some(MissingInput::default());
+        }
         let mut run = match attempt.try_run(RunMode::Exact, view, scratch, budget, cx) {
             Ok(run) => run,
             Err(missing) => return Some(missing),
@@ -253,7 +263,7 @@ impl Serial {
         cx.diagnostics.note_run(attempt.name(), &mut run.recording, |_| true);
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.stats.serial += 1;
-        if attempt.is_slow_itself() {
+        if attempt.is_slow_itself {
             cx.policy.rest(attempt.transaction.flow());
         }
         None

@@ -36,10 +36,13 @@ pub trait Monitor: Send {
 
     /// How much of the limit on one run's time `request` has used since this was last asked, in thousandths,
     /// but no more than `took` can account for. Unlike [`elapsed`](Self::elapsed), it leaves out the time
-    /// in which the worker was starved or frozen. It is asked only after a slow run.
+    /// in which the worker was starved or frozen. It is asked only after a slow or a metered run.
     fn take_time_used(&self, _request: RequestHash, _took: Duration) -> u16 {
         0
     }
+
+    /// The next run is of a request that has had many, so it must use some time however short it is.
+    fn meter(&self) {}
 
     /// A request at the entity `key` has taken so long that an operator should be able to see it.
     fn found_slow(&self, _request: RequestHash, _function: FunctionId, _key: &str) {}

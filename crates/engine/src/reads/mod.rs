@@ -251,6 +251,10 @@ impl Reads {
         }
         let snapshot = read.snapshot.unwrap_or(present);
         let time = (snapshot.stamp, snapshot.time_stands_still);
+        let is_metered = read.count_run();
+        if is_metered {
+            cx.runner.monitor.meter();
+        }
         let mut run = cx.runner.with(time, &mut self.guesses, |runner| {
             read.run(
                 mode,
@@ -261,9 +265,9 @@ impl Reads {
         });
         let now = cx.runner.monitor.elapsed();
         let took = now - self.budget.since;
-        if self.budget.charge(budget_key, now, run.output) {
-            read.transaction.use_time(took, &*cx.runner.monitor);
-        }
+        let is_counted = self.budget.charge(budget_key, now, run.output) || is_metered;
+        let used =
+            is_counted.then(|| cx.runner.monitor.take_time_used(read.transaction.request, took));
         cx.state.charge(entity, Work::Check);
         let (position, writes) = (
             Position::after(snapshot.epoch),
@@ -271,6 +275,9 @@ impl Reads {
         );
         self.reports.note_run(&read.transaction, &mut run, (took, position), cx);
         let step = read.learn(&run, cx);
+        if let Some(used) = used.filter(|_| !read.awaits_store) {
+            read.transaction.use_time(used, &*cx.runner.monitor);
+        }
         let own = |key: &EntityKey| self.versions.get(key, snapshot.epoch, present.epoch, cx.state);
         let is_unstable = matches!(step, Step::Fetch)
             && mode != RunMode::NoGuessing

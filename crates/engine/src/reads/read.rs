@@ -36,7 +36,10 @@ pub(super) struct Read {
     awaited: usize,
     /// Some owner no longer has its snapshot.
     is_lost: bool,
+    /// All that it last asked for are large values that are only in the store.
+    pub(super) awaits_store: bool,
     waits: u16,
+    runs: u32,
     /// Since when a time budget has kept it from running.
     pub(super) queued_since: Option<Duration>,
     fetches: u32,
@@ -61,7 +64,9 @@ impl Read {
             wants: Vec::new(),
             awaited: 0,
             is_lost: false,
+            awaits_store: false,
             waits: 0,
+            runs: 0,
             queued_since: None,
             fetches: 0,
         }
@@ -70,7 +75,8 @@ impl Read {
     /// Starts the read again, without its snapshot. Any later state is as valid. It asks at once for
     /// all that it has come to, so owners need to keep that state for far less time.
     pub(super) fn restarted(self) -> Self {
-        Self { waits: self.waits, wants: self.wants, ..Self::new(self.waiter, self.transaction) }
+        let Self { waiter, transaction, wants, waits, runs, .. } = self;
+        Self { wants, waits, runs, ..Self::new(waiter, transaction) }
     }
 
     pub(super) fn id(&self) -> ReadId {
@@ -115,6 +121,12 @@ impl Read {
         run
     }
 
+    /// Returns whether it has had so many that this one is [metered](crate::Monitor::meter).
+    pub(super) fn count_run(&mut self) -> bool {
+        self.runs = self.runs.saturating_add(1);
+        self.runs > TUNING.budget.unmetered_tries
+    }
+
     /// Returns whether it has needed so many that its keys should be compared. That is ever rarer.
     pub(super) fn count_fetch(&mut self) -> bool {
         self.fetches += 1;
@@ -153,8 +165,9 @@ impl Read {
         let was_sent = |(key, extent, spans): &(EntityKey, CopyExtent, Vec<u8>)| {
             spans.is_empty() && self.copies.get(key).is_some_and(|it| it.1 >= *extent)
         };
-        let awaits_store = self.wants.iter().all(was_sent);
-        let gives_up = awaits_store && (cx.store_is_late || !cx.is_early && self.waits_too_long());
+        self.awaits_store = self.wants.iter().all(was_sent);
+        let gives_up =
+            self.awaits_store && (cx.store_is_late || !cx.is_early && self.waits_too_long());
         if self.wants.is_empty() || gives_up {
             return Step::Shed;
         }

@@ -1,6 +1,6 @@
 //! What is decided about an epoch before it runs: by its plan in a replay, and otherwise by the worker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::EpochInput;
 use super::plan::{Exception, Hints, Plan, Started};
@@ -58,17 +58,18 @@ impl Directives {
                 QuarantineDecision::IsolatedRetry(worker) => Some(*worker),
                 QuarantineDecision::SetAside => None,
             });
-        // Isolated retries on different workers take turns.
-        let turn = epoch_input.epoch as usize % isolated_retries.clone().count().max(1);
+        // The workers of isolated retries take turns.
+        let isolated_retries = BTreeSet::from_iter(isolated_retries);
+        let turn = epoch_input.epoch as usize % isolated_retries.len().max(1);
         let (exceptions, timers, hints) =
             epoch_input.replay.as_ref().map(Plan::decode).unwrap_or_default();
         let replay = epoch_input.replay.is_some().then_some(exceptions);
-        let may_divide = replay.is_none() && isolated_retries.clone().count() == 0;
+        let may_divide = replay.is_none() && isolated_retries.is_empty();
         Self {
             sublanes: if may_divide { sublanes } else { Sublanes::default() },
             workers,
             serial_worker: isolated_retries
-                .clone()
+                .into_iter()
                 .nth(turn)
                 .unwrap_or(WorkerIndex::MAX)
                 .min(workers - 1),

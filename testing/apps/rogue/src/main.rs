@@ -92,9 +92,7 @@ impl Rogue {
     /// freeze it while it runs.
     pub fn toil(&mut self, file: &str) -> i64 {
         std::fs::write(file, std::process::id().to_string()).unwrap();
-        let cpu = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
-        let start = cpu();
-        while cpu() - start < Duration::from_millis(600) {}
+        compute(Duration::from_millis(600));
         self.count += 1;
         self.count
     }
@@ -116,9 +114,17 @@ impl Rogue {
 /// It is older than any call, as the threads of a library's pool are.
 static POOL: LazyLock<Helper> = LazyLock::new(Helper::start);
 
+fn compute(time: Duration) {
+    let cpu = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
+    let start = cpu();
+    while cpu() - start < time {}
+}
+
 fn indulge(vice: &str) {
     match vice {
         "none" => {}
+        "ponder" => compute(Duration::from_millis(20)),
+        "nod" => thread::sleep(Duration::from_millis(20)),
         "doze" => thread::sleep(Duration::from_millis(600)),
         "spin" => loop {
             std::hint::spin_loop();

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use epochwright_cluster::{ControlRecord, SlowCall};
 use epochwright_engine::{Function, FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::Stream;
+use nix::time::ClockId;
 
 use super::{CallGuard, Metrics, crash_handlers, exit_trap, threads};
 use crate::tuning::TUNING;
@@ -23,6 +24,8 @@ pub(super) struct CallMonitor {
     metrics: Metrics,
     started: Instant,
     runs: Cell<u64>,
+    /// The thread's CPU time before a metered run.
+    metered_from: Cell<Option<Duration>>,
     has_left_crash_marker: Cell<bool>,
     has_set_trap: Cell<bool>,
 }
@@ -44,9 +47,14 @@ impl CallMonitor {
                 );
             }
         }));
-        let (runs, has_left_crash_marker, has_set_trap) = Default::default();
-        Self { guard, metrics, started: Instant::now(), runs, has_left_crash_marker, has_set_trap }
+        let (runs, metered_from, has_left_crash_marker, has_set_trap) = Default::default();
+        let started = Instant::now();
+        Self { guard, metrics, started, runs, metered_from, has_left_crash_marker, has_set_trap }
     }
+}
+
+fn cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("a thread can read its own clock").into()
 }
 
 impl Monitor for CallMonitor {
@@ -63,8 +71,18 @@ impl Monitor for CallMonitor {
     }
 
     fn take_time_used(&self, request: RequestHash, took: Duration) -> u16 {
-        let charged = self.guard.charged.take(request).min(took);
-        (1000.0 * charged.div_duration_f64(*self.guard.limits.call_time)) as u16
+        let call_time = *self.guard.limits.call_time;
+        // A tick in a short sleep stands for the sleeps that no tick has met.
+        let watched = self.guard.charged.take(request).min(took + TUNING.guard.watchdog_tick);
+        let metered = self.metered_from.take().map_or(Duration::ZERO, |from| {
+            cpu_time().saturating_sub(from).max(TUNING.guard.shortest_run.min(call_time / 1000))
+        });
+        // Rounding at random keeps the sum of many small shares right.
+        (1000.0 * watched.max(metered).div_duration_f64(call_time) + rand::random::<f64>()) as u16
+    }
+
+    fn meter(&self) {
+        self.metered_from.set(Some(cpu_time()));
     }
 
     fn found_slow(&self, request: RequestHash, function: FunctionId, key: &str) {

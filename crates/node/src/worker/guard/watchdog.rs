@@ -106,12 +106,15 @@ fn watch(
         if crash_handlers::blames(run) {
             return (running, CrashKind::Crashed);
         }
-        if std::mem::replace(&mut last_run, run) != run {
-            slow_run = None;
-            continue;
-        }
         // The reading belongs to this run only if the run is still going afterwards.
         let usage = Usage::read(stat).filter(|_| guard.slot.read() == Some((run, running)));
+        if std::mem::replace(&mut last_run, run) != run {
+            slow_run = None;
+            if usage.is_some_and(|it| it.is_asleep) {
+                guard.charged.add(running.request, TUNING.guard.watchdog_tick);
+            }
+            continue;
+        }
         let Some(usage) = usage else { continue };
         let SlowRun { opening, slept, used, runnable, seen, is_reported } =
             slow_run.get_or_insert(SlowRun {

@@ -9,12 +9,16 @@ use crate::rig::{Client, Rig, eventually, line};
 
 /// Starts a cluster with a chain of entities, and returns a call that needs hundreds of slow runs for it.
 fn with_long_walk() -> (Rig, [Value; 1]) {
-    let rig = Rig::start(3);
+    (with_chain(&[]), [line("walk", "walker", "wander", json!({"from": "k0", "vice": "doze"}))])
+}
+
+fn with_chain(environment: &[(&str, &str)]) -> Rig {
+    let rig = Rig::start_program(env!("CARGO_BIN_EXE_rogue"), 3, &[], environment);
     let link = |n| {
         line(&format!("link-{n}"), &format!("{n}"), "keep", json!({"text": format!("k{}", n + 1)}))
     };
     rig.client.insist(&Vec::from_iter((0..2000).map(link)));
-    (rig, [line("walk", "walker", "wander", json!({"from": "k0", "vice": "doze"}))])
+    rig
 }
 
 fn suspects(rig: &Rig, words: &[&str]) -> String {
@@ -39,6 +43,16 @@ fn a_call_whose_runs_add_up_to_too_long_is_set_aside_with_advice() {
     let error = &rig.client.insist(&walk)[0]["error"];
     assert_eq!(error["code"], "set_aside");
     assert!(error["message"].as_str().unwrap().contains("Split long work"), "{error}");
+}
+
+/// Each would need over a thousand runs, and the watchdog sees none of those twice.
+#[test]
+fn runs_add_up_however_short_they_are() {
+    let rig = with_chain(&[("EPOCHWRIGHT_CALL_TIME", "200ms")]);
+    for vice in ["ponder", "nod"] {
+        let walk = line(vice, "walker", "wander", json!({"from": "k0", "vice": vice}));
+        assert_eq!(rig.client.insist(&[walk])[0]["error"]["code"], "set_aside", "{vice}");
+    }
 }
 
 #[test]
