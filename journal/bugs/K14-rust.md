@@ -31,10 +31,16 @@ A patch that a client sends by name must now be wrapped in `json!`. The time of 
 
 Reading back an `Option` or a `Box` of a `#[value]` too was tried and undone. A correct program no longer compiled if its event's type was inferred only later.
 
-**Still open.** These need a declaration that the type does not give. The first and the last have a test that is expected to fail.
+**A third fix** closed the two cases whose tests were expected to fail.
 
-- Two untagged variants with the same members are not told apart in a type that also skips a member or has a conversion.
-- An event that is not a `#[value]` without parameters, or a `Vec` of those, is not read back, so its untagged variants are not checked.
-- A long integer is rounded in a `serde_json::Value` inside a parameter's own type that is not a `#[value]`.
+- One hidden member had turned off the comparison of the whole type. A declaration can now compare just the parts that it shows, so a variant beside a skipped member or a conversion is refused too.
+- A long integer was rounded inside a type that is not a `#[value]`. The gateway now reads such an argument a second time, with a 1 in that place. If that stays an integer, the place is no float, and the call is rejected. That needs no declaration.
+
+The tests are `such_a_variant_is_refused_beside_a_hidden_member_too` and `a_long_integer_is_rejected_in_a_type_that_declares_nothing_too`. Only an argument with such an integer is read again.
+Reading also showed that a replay of cd38d0cb's log would have aborted a result which that release had committed. Such a replay now skips this check, as it does for events. No test shows that.
+
+**Still open.** An untagged variant can be read as another inside an `Opaque`, a conversion's own members, a type that is not a `#[value]`, or an event that is not read back. The same holds beside a member that is written but not read.
+The JSON is then exactly what the type's own `Serialize` wrote, so only a reader with that type's `Deserialize` is misled. Without a declaration, such a type and a correct one that hides a member look alike:
+each makes the same calls of serde for two values that `==` tells apart. A check that refuses one refuses both. `such_a_variant_is_refused_in_a_type_that_declares_nothing_too` is expected to fail.
 
 `json!` belongs to serde_json, and has made its `null` before the runtime gets the value.

@@ -379,7 +379,7 @@ impl epochwright_engine::Application for Application {
 
 /// Runs one method on an entity whose fields are not loaded yet, and saves those that it changes.
 #[inline]
-pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize + DeserializeOwned>(
+pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize + DeserializeOwned + 'static>(
     invocation: Invocation<'json>,
     proof: &LazyLock<CallProof>,
     is_same: fn(&T, &T) -> bool,
@@ -397,5 +397,5 @@ pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize + DeserializeOw
     if !invocation.result_used {
         return Ok(Json::new());
     }
-    results::write(&result, proof.result, is_same, is_packed)
+    results::write(&result, proof, is_same, is_packed)
 }

@@ -59,7 +59,7 @@ fn read_back<T: Defined>(event: &T) {
     let Ok(read) = serde_json::from_slice(&json) else { return };
     assert!(
         event.is_same_value(&read)
-            || !is_json_of_another(event, &read, proof, &json)
+            || !is_json_of_another(event, &read, event.is_like::<false>(&read), &json)
             || Frame::replays_earlier_release(),
         "{AMBIGUOUS}"
     );

@@ -35,15 +35,24 @@ pub trait Undescribed {
 
 impl<T: ?Sized> Undescribed for &Probe<T> {}
 
+/// The first of three, which `(&&&Probe::<T>::NEW).declaration()` tries in this order.
 pub trait Declared {
     fn declaration(&self) -> Type;
 }
 
-impl<T: Value> Declared for Probe<T> {
+impl<T: Value> Declared for &&Probe<T> {
     fn declaration(&self) -> Type {
         Type::of::<T>()
     }
 }
+
+pub trait OnlySerde<T: serde::Serialize + serde::de::DeserializeOwned + 'static> {
+    fn declaration(&self) -> Type {
+        Type::of_serde::<T>()
+    }
+}
+
+impl<T: serde::Serialize + serde::de::DeserializeOwned + 'static> OnlySerde<T> for &Probe<T> {}
 
 pub trait Undeclared<T: 'static> {
     fn declaration(&self) -> Type {
@@ -51,7 +60,7 @@ pub trait Undeclared<T: 'static> {
     }
 }
 
-impl<T: 'static> Undeclared<T> for &Probe<T> {}
+impl<T: 'static> Undeclared<T> for Probe<T> {}
 
 /// The first of three ways to show a member, which `(&&&Probe::<T>::NEW).show(..)` tries in this order.
 pub trait AsJson<T: serde::Serialize> {

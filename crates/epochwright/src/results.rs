@@ -5,16 +5,17 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::arguments::{NOT_FINITE, check_read_back, loses_number};
+use crate::frame::Frame;
 use crate::scratch::Scratch;
-use crate::stored::proof::Proof;
+use crate::stored::proof::CallProof;
 use crate::stored::unordered_digest;
 use crate::{Error, Result, packed};
 
 /// It is JSON unless the caller is known to be a function.
 #[inline]
-pub(crate) fn write<T: Serialize + DeserializeOwned>(
+pub(crate) fn write<T: Serialize + DeserializeOwned + 'static>(
     result: &T,
-    proof: Proof,
+    proofs @ &CallProof { result: proof, .. }: &CallProof,
     is_same: fn(&T, &T) -> bool,
     is_for_function: bool,
 ) -> Result<Json> {
@@ -30,7 +31,7 @@ pub(crate) fn write<T: Serialize + DeserializeOwned>(
         return Err(Error::new("unreadable_result", message));
     }
     if !proof.passes && check_read_back::<T, T>(result, proof, is_same, &out).is_err() {
-        check_for_clients(result, proof, &out).map_err(|problem| {
+        check_for_clients(result, proofs, &out).map_err(|problem| {
             Error::new("unreadable_result", format!("JSON cannot carry the result: {problem}"))
         })?;
         out.push(ONLY_FOR_CLIENTS);
@@ -41,13 +42,14 @@ pub(crate) fn write<T: Serialize + DeserializeOwned>(
 /// A type may leave members out for a client, or add some. But its JSON must not be that of another value,
 /// nor one that the type's own conversion refuses.
 #[cold]
-fn check_for_clients<T: Serialize + DeserializeOwned>(
+fn check_for_clients<T: Serialize + DeserializeOwned + 'static>(
     result: &T,
-    proof: Proof,
+    CallProof { result: proof, results_show_alike, .. }: &CallProof,
     json: &[u8],
 ) -> Result<(), String> {
     match serde_json::from_slice::<T>(json) {
-        Ok(read) if is_json_of_another(result, &read, proof, json) => {
+        _ if Frame::replays_earlier_release() => Ok(()),
+        Ok(read) if is_json_of_another(result, &read, results_show_alike(result, &read), json) => {
             Err("it would be read as another value".into())
         }
         Err(error)
@@ -66,10 +68,10 @@ fn check_for_clients<T: Serialize + DeserializeOwned>(
 pub(crate) fn is_json_of_another<T: Serialize>(
     value: &T,
     read: &T,
-    proof: Proof,
+    shows_alike: bool,
     json: &[u8],
 ) -> bool {
-    (proof.hides_nothing || unordered_digest(read) != unordered_digest(value))
+    (!shows_alike || unordered_digest(read) != unordered_digest(value))
         && serde_json::to_vec(read).is_ok_and(|again| again == json)
 }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use epochwright::testing::{Kit, Value, json};
-use epochwright::{Result, abort, application, entity, functions, value};
+use epochwright::{Opaque, Result, abort, application, entity, functions, value};
 use epochwright_engine::{Application, FunctionId};
 
 type Cents = u32;
@@ -53,6 +53,38 @@ pub struct Receipt {
     margin: u32,
 }
 
+/// A client sees only whether it is set.
+#[value]
+#[serde(into = "bool", from = "bool")]
+pub struct Pin(u32);
+
+impl From<Pin> for bool {
+    fn from(pin: Pin) -> Self {
+        pin.0 > 0
+    }
+}
+
+impl From<bool> for Pin {
+    fn from(is_set: bool) -> Self {
+        Self(is_set.into())
+    }
+}
+
+#[value]
+pub struct Statement {
+    lines: Vec<(Pin, Option<Box<Receipt>>)>,
+    #[serde(skip_serializing)]
+    draft: Option<Booking>,
+    #[serde(skip_deserializing)]
+    count: u32,
+    #[serde(default, skip_serializing_if = "is_small")]
+    fee: u32,
+}
+
+fn is_small(fee: &u32) -> bool {
+    *fee < 5
+}
+
 #[value]
 pub struct Mixed {
     wide: u128,
@@ -62,6 +94,8 @@ pub struct Mixed {
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Undeclared {
     any: Value,
+    float: Option<f64>,
+    more: Option<std::collections::HashMap<String, Vec<serde_json::Number>>>,
 }
 
 #[derive(serde::Serialize)]
@@ -187,6 +221,19 @@ impl Till {
         Receipt { booking: Booking::new(is_refund), margin: 1 }
     }
 
+    pub fn statement(&self, is_refund: bool) -> Statement {
+        let lines = vec![(Pin(1234), Some(self.receipt(is_refund).into()))];
+        Statement { lines, draft: Some(Booking::new(true)), count: (!is_refund).into(), fee: 3 }
+    }
+
+    pub fn send_statement(&self, is_refund: bool) {
+        self.emit("statements", self.statement(is_refund));
+    }
+
+    pub fn book_opaquely(&self) -> Opaque<Booking> {
+        Booking::new(true).into()
+    }
+
     pub fn take(&self, _mixed: Option<Mixed>, _undeclared: Option<Undeclared>) {}
 
     pub fn echo(&self, any: Vec<Value>, _wide: Option<u128>) -> Vec<Value> {
@@ -280,19 +327,30 @@ fn takes(arguments: &str) -> bool {
     application.check_arguments(FunctionId(take as u16), arguments.as_bytes()).is_ok()
 }
 
-/// A known issue: see journal/bugs/K14-rust.md.
 #[test]
-#[should_panic = "it was rounded"]
 fn a_long_integer_is_rejected_in_a_type_that_declares_nothing_too() {
     assert!(!takes(r#"{"_undeclared":{"any":18446744073709551617}}"#), "it was rounded");
+    assert!(!takes(r#"{"_undeclared":{"any":1,"more":{"a":[18446744073709551617]}}}"#));
+    assert!(takes(r#"{"_undeclared":{"any":1,"float":18446744073709551617}}"#));
+}
+
+#[test]
+fn such_a_variant_is_refused_beside_a_hidden_member_too() {
+    let kit = Kit::new(application!(Till));
+    let till = kit.entity::<Till>("a");
+    till.receipt(true).expect_err("it became a charge");
+    till.statement(true).expect_err("it became a charge");
+    till.send_statement(true).expect_err("it became a charge");
+    assert_eq!(till.statement(false).unwrap().draft, None);
+    till.send_statement(false).unwrap();
 }
 
 /// A known issue: see journal/bugs/K14-rust.md.
 #[test]
 #[should_panic = "it became a charge"]
-fn such_a_variant_is_refused_beside_a_hidden_member_too() {
+fn such_a_variant_is_refused_in_a_type_that_declares_nothing_too() {
     let kit = Kit::new(application!(Till));
-    kit.entity::<Till>("a").receipt(true).expect_err("it became a charge");
+    kit.entity::<Till>("a").book_opaquely().expect_err("it became a charge");
 }
 
 /// A known issue: see journal/bugs/K15.md.

@@ -37,6 +37,7 @@ pub(crate) fn expand(tokens: TokenStream) -> syn::Result<TokenStream> {
         None => own_kind(&serde),
     };
     let comparison = comparison(&serde, source.is_some());
+    let hides_all = source.or(serde.attrs.type_into()).map(|_| quote!(_ if !__ALL => true,));
 
     let types = Vec::from_iter(serde.data.all_fields().map(|it| it.ty).chain(source));
     let is_stored = |name: &Ident| {
@@ -77,8 +78,9 @@ pub(crate) fn expand(tokens: TokenStream) -> syn::Result<TokenStream> {
                 }
 
                 #[inline]
-                fn is_same_value(&self, __other: &Self) -> bool {
+                fn is_like<const __ALL: bool>(&self, __other: &Self) -> bool {
                     match (self, __other) {
+                        #hides_all
                         #comparison
                         _ => false,
                     }
@@ -270,11 +272,22 @@ fn comparison(serde: &ast::Container, is_converted: bool) -> TokenStream {
         let members = Vec::from_iter(fields.iter().map(|it| &it.member));
         let [a, b] = ["a", "b"]
             .map(|side| Vec::from_iter((0..fields.len()).map(|at| format_ident!("__{side}{at}"))));
+        let all = quote!(__ALL);
         let compare = fields.iter().map(|ast::Field { ty, .. }| match is_converted {
             true => is_same(ty),
-            false => quote_spanned!(ty.span()=> <#ty as ::epochwright::Value>::is_same_value),
+            false => quote_spanned!(ty.span()=> <#ty as ::epochwright::Value>::is_like::<#all>),
         });
-        quote!((#path { #(#members: #a),* }, #path { #(#members: #b),* }) => true #(&& (#compare)(#a, #b))*,)
+        let is_hidden = fields.iter().zip(&a).map(|(ast::Field { attrs, .. }, a)| {
+            let is_left_out = serde.attrs.transparent() && !attrs.transparent();
+            match attrs.skip_serializing_if() {
+                _ if is_left_out || attrs.skip_serializing() || attrs.skip_deserializing() => {
+                    quote!(!#all ||)
+                }
+                Some(is_skipped) => quote!(!#all && #is_skipped(#a) ||),
+                None => quote!(),
+            }
+        });
+        quote!((#path { #(#members: #a),* }, #path { #(#members: #b),* }) => true #(&& (#is_hidden (#compare)(#a, #b)))*,)
     };
     match &serde.data {
         ast::Data::Struct(_, fields) => arm(quote!(Self), fields),

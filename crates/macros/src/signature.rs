@@ -178,8 +178,8 @@ pub(crate) fn is_same(ty: &impl ToTokens) -> TokenStream {
 pub(crate) fn declared_or_not(ty: &impl ToTokens) -> TokenStream {
     quote!({
         #[allow(unused_imports)]
-        use ::epochwright::glue::probe::{Declared as _, Undeclared as _};
-        (&::epochwright::glue::probe::Probe::<#ty>::NEW).declaration()
+        use ::epochwright::glue::probe::{Declared as _, OnlySerde as _, Undeclared as _};
+        (&&&::epochwright::glue::probe::Probe::<#ty>::NEW).declaration()
     })
 }
 

@@ -26,7 +26,7 @@ macro_rules! declare {
             }
 
             #[inline]
-            fn is_same_value(&self, other: &Self) -> bool {
+            fn is_like<const ALL: bool>(&self, other: &Self) -> bool {
                 let ($a, $b) = (self, other);
                 $is_same
             }
@@ -58,7 +58,7 @@ macro_rules! tuples {
         declare! {
             [$($done: Value,)* $next: Value] ($($done,)* $next,) =>
                 Kind::Tuple(vec![$(Type::of::<$done>(),)* Type::of::<$next>()]),
-                |a, b| $(a.$at.is_same_value(&b.$at) &&)* a.$next_at.is_same_value(&b.$next_at);
+                |a, b| $(a.$at.is_like::<ALL>(&b.$at) &&)* a.$next_at.is_like::<ALL>(&b.$next_at);
         }
         tuples!($($done $at)* $next $next_at; $($rest)*);
     };
@@ -66,8 +66,8 @@ macro_rules! tuples {
 
 macro_rules! pointers {
     ($($pointer:ident)+) => {$(declare! {
-        [T: Value] $pointer<T> => Kind::Pointer(Type::of::<T>()), |a, b| T::is_same_value(a, b);
-        [T: Value] $pointer<[T]> => Kind::List(Type::of::<T>()), |a, b| same_items(&**a, &**b);
+        [T: Value] $pointer<T> => Kind::Pointer(Type::of::<T>()), |a, b| T::is_like::<ALL>(a, b);
+        [T: Value] $pointer<[T]> => Kind::List(Type::of::<T>()), |a, b| same_items::<ALL, _>(&**a, &**b);
         [] $pointer<str> => Kind::Text, |a, b| a == b;
     })+};
 }
@@ -85,36 +85,36 @@ declare! {
     [] Cow<'static, str> => Kind::Text, |a, b| a == b;
     [T: ?Sized + 'static] PhantomData<T> => Kind::Struct(Body::plain(Style::Unit, [])), |_, _| true;
 
-    [T: Value] Vec<T> => Kind::List(Type::of::<T>()), |a, b| same_items(a, b);
-    [T: Value] VecDeque<T> => Kind::List(Type::of::<T>()), |a, b| same_items(a, b);
-    [T: Value] LinkedList<T> => Kind::List(Type::of::<T>()), |a, b| same_items(a, b);
-    [T: Value] BinaryHeap<T> => Kind::List(Type::of::<T>()), |a, b| same_items(a, b);
-    [T: Value + Clone] Cow<'static, [T]> => Kind::List(Type::of::<T>()), |a, b| same_items(&**a, &**b);
-    [T: Value] BTreeSet<T> => Kind::Set(Type::of::<T>()), |a, b| same_items(a, b);
-    [T: Value, const N: usize] [T; N] => Kind::Array(Type::of::<T>(), N), |a, b| same_items(a, b);
+    [T: Value] Vec<T> => Kind::List(Type::of::<T>()), |a, b| same_items::<ALL, _>(a, b);
+    [T: Value] VecDeque<T> => Kind::List(Type::of::<T>()), |a, b| same_items::<ALL, _>(a, b);
+    [T: Value] LinkedList<T> => Kind::List(Type::of::<T>()), |a, b| same_items::<ALL, _>(a, b);
+    [T: Value] BinaryHeap<T> => Kind::List(Type::of::<T>()), |a, b| same_items::<ALL, _>(a, b);
+    [T: Value + Clone] Cow<'static, [T]> => Kind::List(Type::of::<T>()), |a, b| same_items::<ALL, _>(&**a, &**b);
+    [T: Value] BTreeSet<T> => Kind::Set(Type::of::<T>()), |a, b| same_items::<ALL, _>(a, b);
+    [T: Value, const N: usize] [T; N] => Kind::Array(Type::of::<T>(), N), |a, b| same_items::<ALL, _>(a, b);
     [K: Value, V: Value] BTreeMap<K, V> => Kind::Map(Type::of::<K>(), Type::of::<V>()),
-        |a, b| same_items(a.keys(), b.keys()) && same_items(a.values(), b.values());
+        |a, b| same_items::<ALL, _>(a.keys(), b.keys()) && same_items::<ALL, _>(a.values(), b.values());
 
-    [T: Value] Option<T> => Kind::Option(Type::of::<T>()), |a, b| same_items(a, b);
+    [T: Value] Option<T> => Kind::Option(Type::of::<T>()), |a, b| same_items::<ALL, _>(a, b);
     [T: Value, E: Value] Result<T, E> =>
         variants([("Ok", Some(Type::of::<T>())), ("Err", Some(Type::of::<E>()))]),
-        |a, b| same_items(a, b) && same_items(a.as_ref().err(), b.as_ref().err());
+        |a, b| same_items::<ALL, _>(a, b) && same_items::<ALL, _>(a.as_ref().err(), b.as_ref().err());
     [T: Value] Bound<T> => {
         let limit = Some(Type::of::<T>());
         variants([("Unbounded", None), ("Included", limit), ("Excluded", limit)])
     }, |a, b| match (a, b) {
-        (Self::Included(a), Self::Included(b)) | (Self::Excluded(a), Self::Excluded(b)) => a.is_same_value(b),
+        (Self::Included(a), Self::Included(b)) | (Self::Excluded(a), Self::Excluded(b)) => a.is_like::<ALL>(b),
         both => matches!(both, (Self::Unbounded, Self::Unbounded)),
     };
 
-    [T: Value] std::cmp::Reverse<T> => Kind::Pointer(Type::of::<T>()), |a, b| a.0.is_same_value(&b.0);
-    [T: Value] Wrapping<T> => Kind::Pointer(Type::of::<T>()), |a, b| a.0.is_same_value(&b.0);
-    [T: Value] Saturating<T> => Kind::Pointer(Type::of::<T>()), |a, b| a.0.is_same_value(&b.0);
+    [T: Value] std::cmp::Reverse<T> => Kind::Pointer(Type::of::<T>()), |a, b| a.0.is_like::<ALL>(&b.0);
+    [T: Value] Wrapping<T> => Kind::Pointer(Type::of::<T>()), |a, b| a.0.is_like::<ALL>(&b.0);
+    [T: Value] Saturating<T> => Kind::Pointer(Type::of::<T>()), |a, b| a.0.is_like::<ALL>(&b.0);
 
     [T: Value] Range<T> => limits::<T>(&["start", "end"]),
-        |a, b| same_items([&a.start, &a.end], [&b.start, &b.end]);
-    [T: Value] RangeFrom<T> => limits::<T>(&["start"]), |a, b| a.start.is_same_value(&b.start);
-    [T: Value] RangeTo<T> => limits::<T>(&["end"]), |a, b| a.end.is_same_value(&b.end);
+        |a, b| same_items::<ALL, _>([&a.start, &a.end], [&b.start, &b.end]);
+    [T: Value] RangeFrom<T> => limits::<T>(&["start"]), |a, b| a.start.is_like::<ALL>(&b.start);
+    [T: Value] RangeTo<T> => limits::<T>(&["end"]), |a, b| a.end.is_like::<ALL>(&b.end);
     // Whether it is exhausted is not stored.
     [T: Value + PartialEq] RangeInclusive<T> => Kind::Converted(Conversion {
         source: limits::<T>(&["start", "end"]).into(),
@@ -122,7 +122,7 @@ declare! {
         read: None,
         variants: Vec::new(),
         parts: vec![Type::of::<T>()],
-    }), |a, b| a == b && same_items([a.start(), a.end()], [b.start(), b.end()]);
+    }), |a, b| (!ALL || a == b) && same_items::<ALL, _>([a.start(), a.end()], [b.start(), b.end()]);
 }
 
 fixed!(EXACT_TEXT: char, std::path::PathBuf);
@@ -157,22 +157,25 @@ fixed!(EXACT_TEXT: uuid::Uuid);
 
 #[cfg(feature = "indexmap")]
 declare! {
-    [T: Value, S: 'static] indexmap::IndexSet<T, S> => Kind::Set(Type::of::<T>()), |a, b| same_items(a, b);
+    [T: Value, S: 'static] indexmap::IndexSet<T, S> => Kind::Set(Type::of::<T>()), |a, b| same_items::<ALL, _>(a, b);
     [K: Value, V: Value, S: 'static] indexmap::IndexMap<K, V, S> =>
         Kind::Map(Type::of::<K>(), Type::of::<V>()),
-        |a, b| same_items(a.keys(), b.keys()) && same_items(a.values(), b.values());
+        |a, b| same_items::<ALL, _>(a.keys(), b.keys()) && same_items::<ALL, _>(a.values(), b.values());
 }
 
 #[cfg(feature = "smallvec")]
 declare! {
     [A: smallvec::Array<Item: Value> + 'static] smallvec::SmallVec<A> =>
-        Kind::List(Type::of::<A::Item>()), |a, b| same_items(a, b);
+        Kind::List(Type::of::<A::Item>()), |a, b| same_items::<ALL, _>(a, b);
 }
 
 #[inline]
-fn same_items<'a, T: Value, I: IntoIterator<Item = &'a T>>(a: I, b: I) -> bool {
+fn same_items<'a, const ALL: bool, T: Value>(
+    a: impl IntoIterator<Item = &'a T>,
+    b: impl IntoIterator<Item = &'a T>,
+) -> bool {
     let mut b = b.into_iter();
-    a.into_iter().all(|a| b.next().is_some_and(|b| a.is_same_value(b))) && b.next().is_none()
+    a.into_iter().all(|a| b.next().is_some_and(|b| a.is_like::<ALL>(b))) && b.next().is_none()
 }
 
 fn limits<T: Value>(names: &[&'static str]) -> Kind {

@@ -28,8 +28,8 @@ impl<T: Serialize + DeserializeOwned + PartialEq + 'static> Value for Opaque<T> 
         Kind::Opaque
     }
 
-    fn is_same_value(&self, other: &Self) -> bool {
-        super::is_equal_and_written_alike(self, other)
+    fn is_like<const ALL: bool>(&self, other: &Self) -> bool {
+        !ALL || super::is_equal_and_written_alike(self, other)
     }
 }
 

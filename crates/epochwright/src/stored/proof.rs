@@ -1,6 +1,6 @@
 //! What a [declaration](super::value) proves about all the values of its type.
 
-use std::any::TypeId;
+use std::any::{Any, TypeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::value::{Body, Kind, Names, Presence, Style, Tagging, Type};
@@ -18,8 +18,6 @@ pub struct Proof {
     pub has_special_numbers: bool,
     /// Some part is read through another type, and may refuse a value.
     pub has_conversions: bool,
-    /// Its JSON is meant to have every part of the value.
-    pub hides_nothing: bool,
     /// Some part is a map that keeps the order in which it was filled.
     pub has_ordered_maps: bool,
 }
@@ -28,11 +26,17 @@ pub struct Proof {
 pub struct CallProof {
     pub arguments: Proof,
     pub result: Proof,
+    /// False if two results differ in a part that their type does not hide.
+    pub(crate) results_show_alike: fn(&dyn Any, &dyn Any) -> bool,
 }
 
 impl CallProof {
     pub fn of(parameters: Vec<Type>, result: Type) -> Self {
-        Self { arguments: Proof::of_all(parameters), result: Proof::of(result) }
+        Self {
+            arguments: Proof::of_all(parameters),
+            result: Proof::of(result),
+            results_show_alike: result.shows_alike,
+        }
     }
 }
 
@@ -49,7 +53,6 @@ impl Proof {
             passes: round_trips,
             has_special_numbers: false,
             has_conversions: false,
-            hides_nothing: true,
             has_ordered_maps: false,
         };
         let mut seen = BTreeSet::new();
@@ -59,7 +62,6 @@ impl Proof {
             proof.passes = proof.passes && json_keeps_parts(&kind);
             proof.has_conversions |= matches!(kind, Kind::Converted(_));
             proof.has_ordered_maps |= ty.name.contains("::IndexMap<");
-            proof.hides_nothing &= !may_hide_parts(&kind);
             proof.has_special_numbers |=
                 matches!(kind, Kind::Float { .. }) || ty.id == TypeId::of::<crate::Integer>();
             open.extend(parts(&kind).into_iter().filter(|it| seen.insert(it.id)));
@@ -84,18 +86,6 @@ pub(crate) fn takes_any_json(ty: Type) -> bool {
         open.extend(parts(&(ty.kind)()).into_iter().filter(|it| seen.insert(it.id)));
     }
     false
-}
-
-fn may_hide_parts(kind: &Kind) -> bool {
-    let hides = |body: &Body| {
-        body.members.iter().any(|it| matches!(it.presence, Presence::Never | Presence::Sometimes))
-    };
-    match kind {
-        Kind::Struct(body) => hides(body),
-        Kind::Enum(all) => all.iter().any(|it| hides(&it.body)),
-        Kind::Converted(_) | Kind::Opaque => true,
-        _ => false,
-    }
 }
 
 fn round_trips(ty: Type, known: &mut BTreeMap<TypeId, bool>) -> bool {

@@ -4,8 +4,7 @@
 //! names and its own [`Type`]. It says nothing of MessagePack or of upgrades. The shape
 //! and the proof of a round trip are both worked out from it.
 
-use std::any::{TypeId, type_name};
-use std::collections::BTreeSet;
+use std::any::{Any, TypeId, type_name};
 
 use epochwright_api::tokens::{Token, walk_as_json};
 use serde::Serialize;
@@ -31,7 +30,15 @@ pub trait Value: Serialize + DeserializeOwned + 'static {
 
     /// Whether all parts are alike, also those that are not stored. A NaN is like itself.
     #[doc(hidden)]
-    fn is_same_value(&self, other: &Self) -> bool;
+    #[inline]
+    fn is_same_value(&self, other: &Self) -> bool {
+        self.is_like::<true>(other)
+    }
+
+    /// Unless `ALL`, it leaves out what the type hides on purpose: skipped members, and all that goes
+    /// through a conversion or is opaque.
+    #[doc(hidden)]
+    fn is_like<const ALL: bool>(&self, other: &Self) -> bool;
 }
 
 /// A type by reference, so that a declaration can contain itself.
@@ -41,12 +48,18 @@ pub struct Type {
     pub(crate) name: &'static str,
     pub(super) kind: fn() -> Kind,
     /// The bits of the floats that it reads this JSON with, if that can be known.
-    pub(crate) floats_in: fn(&str) -> Option<BTreeSet<u64>>,
+    pub(crate) floats_in: fn(&str) -> Option<Vec<u64>>,
+    /// False if two values of the type differ in a part that it [does not hide](Value::is_like).
+    pub(super) shows_alike: fn(&dyn Any, &dyn Any) -> bool,
 }
 
 impl Type {
     pub fn of<T: Value>() -> Self {
-        Self { kind: T::kind, floats_in: floats_in::<T>, ..Self::undeclared::<T>() }
+        Self { kind: T::kind, shows_alike: shows_alike::<T>, ..Self::of_serde::<T>() }
+    }
+
+    pub(crate) fn of_serde<T: Serialize + DeserializeOwned + 'static>() -> Self {
+        Self { floats_in: floats_in::<T>, ..Self::undeclared::<T>() }
     }
 
     pub fn of_parameter<T: Value, R>(_: &impl FnOnce(T) -> R) -> Self {
@@ -59,15 +72,20 @@ impl Type {
             name: type_name::<T>(),
             kind: || Kind::Opaque,
             floats_in: |_| None,
+            shows_alike: |_, _| true,
         }
     }
 }
 
-fn floats_in<T: Value>(json: &str) -> Option<BTreeSet<u64>> {
-    let mut floats = BTreeSet::new();
+fn shows_alike<T: Value>(a: &dyn Any, b: &dyn Any) -> bool {
+    a.downcast_ref().zip(b.downcast_ref()).is_none_or(|(a, b)| T::is_like::<false>(a, b))
+}
+
+fn floats_in<T: Serialize + DeserializeOwned>(json: &str) -> Option<Vec<u64>> {
+    let mut floats = Vec::new();
     let take = |token: Token| {
         if let Token::Float(bits, _) = token {
-            floats.insert(bits);
+            floats.push(bits);
         }
     };
     walk_as_json(&serde_json::from_str::<T>(json).ok()?, take).ok()?;
