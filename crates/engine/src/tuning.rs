@@ -114,6 +114,10 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_unsent_replies: 1 << 20,
         identity_period_micros: 3_600_000_000,
         max_version_bytes: 64 << 20,
+        max_hold: Duration::from_secs(1),
+        rest_factor: 9,
+        max_rest: Duration::from_secs(30),
+        patience: Duration::from_secs(5),
     },
     replies: Replies {
         eviction_catch_up_bytes: 32 << 10,
@@ -411,6 +415,15 @@ pub(crate) struct Reads {
     /// The memory for overwritten entities. Beyond it the oldest generation is dropped, and its
     /// reads start again.
     pub(crate) max_version_bytes: usize,
+    /// For how long an epoch waits for reads that have started again. Sent as calls, they could hold up
+    /// the serial lane for as long.
+    pub(crate) max_hold: Duration,
+    /// No epoch then waits for this many times as long, so calls lose at most a tenth of their time.
+    pub(crate) rest_factor: u32,
+    /// The limit of that, since a worker may have been frozen during the hold.
+    pub(crate) max_rest: Duration,
+    /// An older read neither starts again nor holds an epoch, since its gateway has given it up.
+    pub(crate) patience: Duration,
 }
 
 /// Replies, and the requests that wait for them.

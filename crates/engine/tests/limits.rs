@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use epochwright_engine::kind::FIELD;
 use epochwright_engine::limits::{
@@ -14,8 +15,8 @@ use epochwright_engine::limits::{
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput, EpochReport,
     FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json, Lockstep,
-    Partition, Placement, Progress, QuarantineDecision, Reply, Request, RequestHash, Scope, Secret,
-    Stamp, Stop, Stored, Unmonitored,
+    Monitor, Partition, Placement, Progress, QuarantineDecision, Reply, Request, RequestHash,
+    Scope, Secret, Stamp, Stop, Stored,
 };
 
 const MAP: FieldId = FieldId(100);
@@ -25,6 +26,16 @@ static HAS_RUN_ON: AtomicBool = AtomicBool::new(false);
 thread_local! {
     /// Whether `once` has run on the state that it left.
     static HAS_RUN_TWICE: Cell<bool> = const { Cell::new(false) };
+    /// It moves only where a test says so.
+    static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+struct Clock;
+
+impl Monitor for Clock {
+    fn elapsed(&self) -> Duration {
+        CLOCK.get()
+    }
 }
 
 /// A function takes a number. The `Callee` calls another by name, and says whether it uses the result.
@@ -229,6 +240,8 @@ const BODIES: &[(&str, Body)] = &[
         }
         Ok(String::from_utf8_lossy(&result).into())
     }),
+    ("stroll_to_large", |scope, call, count| to_large_after(4, scope, call, count)),
+    ("dawdle_to_large", |scope, call, count| to_large_after(120, scope, call, count)),
     ("copy", |scope, call, length| {
         call(scope, ("original", "front", 0), true)?;
         scope.write(FieldId(0), &vec![0; length]);
@@ -240,6 +253,16 @@ const BODIES: &[(&str, Body)] = &[
         done(Ok(()))
     }),
 ];
+
+fn to_large_after(
+    millis: u64,
+    scope: &mut dyn Scope,
+    call: &Callee,
+    count: usize,
+) -> Result<String, Stop> {
+    CLOCK.set(CLOCK.get() + Duration::from_millis(millis));
+    Ok(String::from_utf8_lossy(&call(scope, ("root", "wander_to_large", count), true)?).into())
+}
 
 fn length(scope: &mut dyn Scope, field: u32) -> Result<usize, Stop> {
     let stored = scope.read(FieldId(field))?;
@@ -262,7 +285,7 @@ fn engines(workers: u16) -> Lockstep {
         |name: &str| Function { entity: "it".into(), name: name.into(), internal: false };
     let (functions, bodies) = BODIES.iter().map(|(name, body)| (function(name), *body)).unzip();
     let application: Arc<dyn Application> = Arc::new(Functions(functions, bodies));
-    Lockstep::new(&application, &Placement::even(12, workers), || Box::new(Unmonitored))
+    Lockstep::new(&application, &Placement::even(12, workers), || Box::new(Clock))
 }
 
 fn batch<'a>(requests: impl IntoIterator<Item = (String, &'a str, &'a str, String)>) -> Batch {
@@ -638,26 +661,40 @@ fn copies_carry_few_values_that_are_not_read() {
     assert_eq!(reply.unwrap(), "0");
 }
 
-/// The reply to a read of 60 keys, each found from the last, while every epoch overwrites 30 MiB.
-fn read_beside_large_writes(function: &str) -> Option<String> {
+/// Runs an epoch that overwrites 30 MiB, and takes 50 ms. Returns its steps, and the reply to a read.
+fn overwrite(cluster: &mut Cluster) -> (u32, Option<String>) {
+    let epoch = cluster.engines.epoch as usize;
+    let key = |n| format!("large-{}", (2 * epoch + n) % 16);
+    let (keys, size) = ([key(0), key(1)], ((3 << 20) + epoch).to_string());
+    let calls = keys.iter().map(|it| (format!("{epoch} {it}"), &**it, "photograph", size.clone()));
+    let reports = cluster.epoch(Some(batch(calls)));
+    CLOCK.set(CLOCK.get() + Duration::from_millis(50));
+    (reports[0].stats.steps, answers(&reports).into_values().find(|it| it != "0"))
+}
+
+fn with_large_writes() -> Cluster {
     let mut cluster = Cluster::new(2);
     cluster.each("link", (1..=60).map(|n| (n.to_string(), n + 1)));
-    let overwrite = |cluster: &mut Cluster| {
-        let epoch = cluster.engines.epoch as usize;
-        let key = |n| format!("large-{}", (2 * epoch + n) % 16);
-        let (keys, size) = ([key(0), key(1)], ((3 << 20) + epoch).to_string());
-        let calls =
-            keys.iter().map(|it| (format!("{epoch} {it}"), &**it, "photograph", size.clone()));
-        let reports = cluster.epoch(Some(batch(calls)));
-        assert_eq!(reports[0].stats.steps, 3, "calls waited for the read");
-        answers(&reports).into_values().find(|it| it != "0")
-    };
-    (0..8).for_each(|_| assert_eq!(overwrite(&mut cluster), None));
+    (0..8).for_each(|_| assert_eq!(overwrite(&mut cluster), (3, None)));
+    cluster
+}
+
+/// Sends a read of 60 keys, each found from the last.
+fn send_long_read(cluster: &mut Cluster, worker: usize, function: &str) {
     let mut read = BatchWriter::new(GatewayId(0));
     let call = Call { entity: "it", key: "root", function, arguments: b"60" };
     read.push(&Request { ticket: 9, id: "", action: Action::Run(call) });
-    cluster.engines.engines[0].read(&Batch::verify(read.finish().into()).unwrap(), |_| None);
-    (0..60).find_map(|_| overwrite(&mut cluster))
+    cluster.engines.engines[worker].read(&Batch::verify(read.finish().into()).unwrap(), |_| None);
+}
+
+fn read_beside_large_writes(function: &str) -> Option<String> {
+    let mut cluster = with_large_writes();
+    send_long_read(&mut cluster, 0, function);
+    (0..60).find_map(|_| {
+        let (steps, reply) = overwrite(&mut cluster);
+        assert_eq!(steps, 3, "calls waited for the read");
+        reply
+    })
 }
 
 #[test]
@@ -670,11 +707,36 @@ fn a_read_whose_keys_keep_changing_finishes_too() {
     assert_eq!(read_beside_large_writes("wander").expect("no reply"), "60");
 }
 
+#[test]
+fn a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten() {
+    let mut cluster = with_large_writes();
+    send_long_read(&mut cluster, 0, "wander_to_large");
+    assert_eq!((0..60).find_map(|_| overwrite(&mut cluster).1).expect("no reply"), "60");
+    cluster.replay(3);
+}
+
 /// A known issue: see journal/bugs/K53.md.
 #[test]
-#[should_panic = "no reply"]
-fn a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten() {
-    assert_eq!(read_beside_large_writes("wander_to_large").as_deref(), Some("60"), "no reply");
+#[should_panic = "Shed"]
+fn such_a_read_may_need_over_a_second() {
+    let mut cluster = with_large_writes();
+    send_long_read(&mut cluster, 0, "dawdle_to_large");
+    assert_eq!((0..90).find_map(|_| overwrite(&mut cluster).1).expect("no reply"), "60");
+}
+
+#[test]
+fn a_stream_of_such_reads_holds_up_few_epochs() {
+    let (mut cluster, mut held) = (with_large_writes(), Duration::ZERO);
+    for epoch in 0..90 {
+        if epoch % 5 == 0 {
+            send_long_read(&mut cluster, epoch % 2, "stroll_to_large");
+        }
+        let began = CLOCK.get();
+        if overwrite(&mut cluster).0 > 3 {
+            held += CLOCK.get() - began;
+        }
+    }
+    assert!(!held.is_zero() && held < CLOCK.get() / 6, "{held:?} of {:?}", CLOCK.get());
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //! copies of that state in the messages of later steps, and runs again when they have arrived.
 //! Owners keep [what they overwrite](versions) meanwhile. So a read never conflicts. It starts
 //! over only if those versions take too much memory, and then fetches at once all that it had found.
+//! It may then also [hold](hold) the start of an epoch, in case its keys have changed.
 //!
 //! ```text
 //! epoch 8, step 1   report.total runs, lacks two wallets, and is pinned to epoch 7
@@ -20,13 +21,14 @@
 //! Invariants:
 //!
 //! - Reads change nothing that an epoch produces. Their messages are added to the message batches
-//!   after the commit rule has filled those, and removed before it reads them, so they never add a
-//!   step.
+//!   after the commit rule has filled those, and removed before it reads them. Only a hold adds
+//!   steps, and those come before anything runs.
 //! - Nothing here outlives a view. Gateways resend the reads that have no reply.
 //!
 //! Left out: when a read may begin, which is what makes it fresh.
 //! [`Engine::read`](crate::Engine::read) has the rule.
 
+mod hold;
 mod messages;
 mod read;
 mod reports;
@@ -38,6 +40,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::hold::Hold;
 use self::messages::{Message, ReadId};
 use self::read::{Read, Snapshot, Step};
 use self::reports::ReadReports;
@@ -60,8 +63,8 @@ use crate::step::outbox::OutboxBuilder;
 pub(crate) use crate::step::pins::Pins;
 use crate::tuning::TUNING;
 use crate::{
-    Answer, Batch, CallReport, Epoch, GatewayId, Inbox, Outbox, PeerBatch, Position, Refusal,
-    RequestHash, Reservation, Secret, Stamp, StatsByFunction, WorkerIndex,
+    Answer, Batch, CallReport, Epoch, GatewayId, Inbox, Monitor, Outbox, PeerBatch, Position,
+    Refusal, RequestHash, Reservation, Secret, Stamp, StatsByFunction, WorkerIndex,
 };
 
 /// Identifies a read in crash reports, quarantine decisions and strikes, as its ID does a call. A
@@ -96,6 +99,7 @@ pub(crate) struct Reads {
     /// The entities whose large values were asked for in this epoch, and in the last.
     wanted: [KeyMap<CopyExtent>; 2],
     versions: Versions,
+    hold: Hold,
     /// The pins of the whole cluster, as of the last step.
     pins: Pins,
     /// The reads' time budget for this epoch, separate from that of calls.
@@ -131,6 +135,7 @@ impl Reads {
             fetches: VecDeque::new(),
             wanted: Default::default(),
             versions: Versions::default(),
+            hold: Hold::default(),
             pins: Pins::default(),
             budget: Budget::new(Duration::ZERO, true, Duration::ZERO),
             guesses: Guesses::new(runner.application.functions().len()),
@@ -203,12 +208,14 @@ impl Reads {
         let function = cx.runner.catalog.find(entity, function);
         let root = cx.runner.catalog.entity(function, key);
         let (order, history, root) = (Order::END, DeferralHistory::default(), root.as_ref());
-        self.adopt(waiter, PackedTransaction { order, request, history, root, function, arguments })
+        let packed = PackedTransaction { order, request, history, root, function, arguments };
+        self.adopt(waiter, packed, self.budget.since)
     }
 
-    fn adopt(&mut self, waiter: Waiter, packed: PackedTransaction) -> Read {
+    fn adopt(&mut self, waiter: Waiter, packed: PackedTransaction, now: Duration) -> Read {
         self.next_id += 1;
-        Read::new(waiter, PackedTransaction { order: Order(self.next_id), ..packed }.unpack())
+        let transaction = PackedTransaction { order: Order(self.next_id), ..packed }.unpack();
+        Read::new(waiter, transaction, now)
     }
 
     /// Runs a read once, if it may run now, and then answers it or keeps it.
@@ -220,6 +227,10 @@ impl Reads {
         }
         let position = Position::after(present.epoch);
         let mode = match directives.for_read(transaction, cx.state.placement.workers) {
+            // Other calls' writes have wasted some of that time.
+            _ if transaction.is_out_of_time() && read.has_restarted => {
+                return self.answer(read.waiter, &Answer::Shed);
+            }
             _ if transaction.is_out_of_time() => {
                 return self.answer(read.waiter, &Answer::set_aside(position, false));
             }
@@ -237,7 +248,8 @@ impl Reads {
         let entity = transaction.root.hash();
         let flow = (transaction.function, crate::Client::of_ticket(read.waiter.ticket));
         let budget_key = BudgetKey { entity, flow, order: transaction.order };
-        match self.budget.admit(budget_key, None) {
+        let holds_epoch = self.hold.read == Some(read.id());
+        match if holds_epoch { Ok(()) } else { self.budget.admit(budget_key, None) } {
             Ok(()) => read.queued_since = None,
             Err(cause) => {
                 // A longer queue would fill with reads that their gateways have given up.
@@ -290,8 +302,10 @@ impl Reads {
                 self.answer(read.waiter, &Answer::Aborted { position, code, message });
             }
             (Step::Fetch, _) => self.keep(read),
-            (Step::Restart, _) => self.keep(read.restarted()),
-            (Step::Shed, _) | (Step::Finish, None) => self.answer(read.waiter, &Answer::Shed),
+            (Step::Restart, _) if !read.is_hopeless(now) => self.keep(read.restarted()),
+            (Step::Restart | Step::Shed, _) | (Step::Finish, None) => {
+                self.answer(read.waiter, &Answer::Shed)
+            }
             (Step::Finish, Some(Ok(_))) if writes => self.answer(read.waiter, &Answer::NotReadOnly),
             // A function that is declared read-only may have found that out by itself.
             (Step::Finish, Some(Err(abort))) if abort.code == "not_read_only" => {
@@ -354,16 +368,34 @@ impl Reads {
         }
     }
 
+    /// Chooses the read that may hold the new epoch.
+    pub(crate) fn begin_epoch(&mut self, monitor: &dyn Monitor) {
+        let restarted = self.unfinished.values().filter(|it| it.has_restarted && !it.awaits_store);
+        let mut awaited = restarted.filter(|it| !it.is_hopeless(monitor.elapsed()));
+        self.hold.read =
+            awaited.next().filter(|_| self.hold.is_allowed(monitor.elapsed())).map(Read::id);
+    }
+
+    /// Whether the epoch is to wait another step for this worker's read.
+    fn holds_epoch(&mut self, monitor: &dyn Monitor) -> bool {
+        let read = self.hold.read.take().and_then(|id| self.unfinished.get_mut(&id));
+        let Some(read) = read.filter(|it| it.awaits_owners()) else { return false };
+        read.has_used_hold = !self.hold.is_allowed(monitor.elapsed());
+        self.hold.read = (!read.has_used_hold).then(|| read.id());
+        self.hold.read.is_some()
+    }
+
     /// Takes the reads' part out of a step's inbox.
-    pub(crate) fn receive(&mut self, inbox: &mut Inbox) {
+    pub(crate) fn receive(&mut self, inbox: &mut Inbox, monitor: &dyn Monitor) {
+        self.hold.note_step(inbox.summary.waits_for_read, || monitor.elapsed());
         self.pins = inbox.summary.pins;
         for (from, message_batch) in &mut inbox.message_batches {
             let Some(ours) = messages::extract(message_batch) else { continue };
-            read_all(&ours).for_each(|message| self.hear(*from, message));
+            read_all(&ours).for_each(|message| self.hear(*from, message, monitor));
         }
     }
 
-    fn hear(&mut self, from: WorkerIndex, message: Message) {
+    fn hear(&mut self, from: WorkerIndex, message: Message, monitor: &dyn Monitor) {
         match message {
             Message::Fetch { read, epoch, key, extent, spans } => {
                 self.fetches.push_back((from, read, epoch, key.to_key(), extent, spans.0.into()));
@@ -376,7 +408,8 @@ impl Reads {
                 self.keep(read);
             }
             Message::IsolatedRetry { gateway, ticket, transaction } => {
-                let read = self.adopt(Waiter { gateway, ticket, fingerprint: None }, transaction);
+                let waiter = Waiter { gateway, ticket, fingerprint: None };
+                let read = self.adopt(waiter, transaction, monitor.elapsed());
                 self.ready.push(read.id());
                 self.keep(read);
             }
@@ -395,6 +428,7 @@ impl Reads {
             read.fetch(present, |key, message| builder.send(cx.state.owner(key.hash()), message));
             outbox.summary.pins.merge(Pins::of(read.snapshot.map(|snapshot| snapshot.epoch)));
         }
+        outbox.summary.waits_for_read = self.holds_epoch(&*cx.runner.monitor);
         for (worker, read) in self.isolated_retries.drain(..) {
             let Waiter { gateway, ticket, .. } = read.waiter;
             builder.send(

@@ -36,6 +36,10 @@ pub(super) struct Read {
     awaited: usize,
     /// Some owner no longer has its snapshot.
     is_lost: bool,
+    pub(super) has_restarted: bool,
+    /// An epoch has waited for it for as long as it may.
+    pub(super) has_used_hold: bool,
+    arrived: Duration,
     /// All that it last asked for are large values that are only in the store.
     pub(super) awaits_store: bool,
     waits: u16,
@@ -54,7 +58,7 @@ pub(super) enum Step {
 }
 
 impl Read {
-    pub(super) fn new(waiter: Waiter, transaction: Transaction) -> Self {
+    pub(super) fn new(waiter: Waiter, transaction: Transaction, arrived: Duration) -> Self {
         Self {
             waiter,
             transaction,
@@ -64,6 +68,9 @@ impl Read {
             wants: Vec::new(),
             awaited: 0,
             is_lost: false,
+            has_restarted: false,
+            has_used_hold: false,
+            arrived,
             awaits_store: false,
             waits: 0,
             runs: 0,
@@ -75,8 +82,19 @@ impl Read {
     /// Starts the read again, without its snapshot. Any later state is as valid. It asks at once for
     /// all that it has come to, so owners need to keep that state for far less time.
     pub(super) fn restarted(self) -> Self {
-        let Self { waiter, transaction, wants, waits, runs, .. } = self;
-        Self { wants, waits, runs, ..Self::new(waiter, transaction) }
+        let Self { waiter, transaction, wants, waits, runs, has_used_hold, arrived, .. } = self;
+        let new = Self::new(waiter, transaction, arrived);
+        Self { wants, waits, runs, has_used_hold, has_restarted: true, ..new }
+    }
+
+    /// Whether starting again would be in vain.
+    pub(super) fn is_hopeless(&self, now: Duration) -> bool {
+        self.has_used_hold || now - self.arrived > TUNING.reads.patience
+    }
+
+    /// Whether copies are on their way that need nothing from the store.
+    pub(super) fn awaits_owners(&self) -> bool {
+        self.awaited > 0 && !self.awaits_store
     }
 
     pub(super) fn id(&self) -> ReadId {

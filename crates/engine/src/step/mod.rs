@@ -71,6 +71,8 @@ pub struct StepSummary {
     pub(crate) time_stands_still: bool,
     /// New calls were sent to their roots, and must wait a step for the check of their IDs.
     pub(crate) has_new_calls: bool,
+    /// Some read has lost its state before, so the epoch waits another step before it runs anything.
+    pub(crate) waits_for_read: bool,
     /// The entities that this epoch has in escrow.
     pub(crate) grants: Vec<Grant>,
     /// The calls that were not admitted.
@@ -118,6 +120,7 @@ impl StepSummary {
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
         self.has_new_calls |= other.has_new_calls;
+        self.waits_for_read |= other.waits_for_read;
         self.grants.extend_from_slice(&other.grants);
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);
