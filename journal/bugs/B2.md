@@ -23,7 +23,7 @@ The test is `a_long_read_finishes_while_more_is_overwritten_than_owners_can_keep
 A read could still get `retry` if its keys kept changing as well. That is [K53](K53.md).
 A read of one state that takes any time needs either all that is overwritten in that time, or no writes. So with bounded memory, either it or the calls must give way. Sent as a call, it finishes.
 
-One attempt let the calls give way, and was undone. A read that had started again held up the next epoch for up to a second, outside its time budget. That finished a quick read whose keys keep changing, but not a slow one.
+One attempt let the calls give way, and was undone. A read that had started again held up the next epoch for up to a second, outside its time budget. That finished a quick read whose keys keep changing, but not a slow one. It is [back, with a ration](K53.md).
 
 **Attacked.** An independent check tried only reading the fix and running its test. The clock decides how many rounds an epoch gets,
 but the plan records what was deferred, so a replay does not depend on it.
