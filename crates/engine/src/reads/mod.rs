@@ -369,7 +369,10 @@ impl Reads {
     }
 
     /// Chooses the read that may hold the new epoch.
-    pub(crate) fn begin_epoch(&mut self, monitor: &dyn Monitor) {
+    pub(crate) fn begin_epoch(&mut self, directives: &Directives, monitor: &dyn Monitor) {
+        if directives.is_replay() {
+            return;
+        }
         let restarted = self.unfinished.values().filter(|it| it.has_restarted && !it.awaits_store);
         let mut awaited = restarted.filter(|it| !it.is_hopeless(monitor.elapsed()));
         self.hold.read =
