@@ -264,6 +264,8 @@ pub(crate) fn certificates(file: &Path) -> Result<Vec<Certificate>, Error> {
         |reason: String| Error::Usage(format!("cannot trust {}: {reason}", file.display()));
     let pem = std::fs::read(file).map_err(|error| unusable(error.to_string()))?;
     let pem = String::from_utf8_lossy(&pem).replace('\u{feff}', "");
+    // Files that were joined may lack a final newline, and the parser would skip the next one.
+    let pem = pem.replace("----------BEGIN", "-----\n-----BEGIN");
     let all = Certificate::from_pem_bundle(pem.as_bytes()).ok().filter(|all| !all.is_empty());
     all.ok_or_else(|| unusable("it holds no PEM certificates in ASCII or UTF-8".into()))
 }

@@ -102,7 +102,10 @@ pub(crate) fn roots(file: &Path) -> anyhow::Result<RootCertStore> {
 }
 
 pub(crate) fn certificates(file: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&read(file)?).collect();
+    // Files that were joined may lack a final newline, and the parser would skip the next one.
+    let pem = String::from_utf8_lossy(&read(file)?).replace('\u{feff}', "");
+    let pem = pem.replace("----------BEGIN", "-----\n-----BEGIN");
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
     let all = all.unwrap_or_default();
     ensure!(!all.is_empty(), "{} holds no PEM certificates", file.display());
     Ok(all)

@@ -292,3 +292,15 @@ async fn one_node_is_revoked_at_both_ends_even_after_a_renewal() {
     assert!(matches!(meet(&kept, &node).await, (Ok(_), Ok(_))));
     assert!(matches!(meet(&node, &kept).await, (Ok(_), Ok(_))));
 }
+
+#[tokio::test]
+async fn a_revocation_counts_after_a_certificate_without_a_final_newline() {
+    for mark in ["", "\u{feff}"] {
+        let (dir, shared) = issue();
+        let pem = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+        let joined = [pem("gateway.pem").trim_end(), mark, pem("node.pem").trim_end()].concat();
+        let leaked = mutual(&shared);
+        fs::write(dir.path().join("revoked.pem"), joined).unwrap();
+        assert!(meet(&leaked, &mutual(&shared)).await.1.is_err());
+    }
+}
