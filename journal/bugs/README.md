@@ -177,6 +177,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V12](V12.md) | An override made an internal function public | fixed |
 | [V13](V13.md) | Some metrics needed no token on a secured cluster | fixed |
 | [V14](V14.md) | A token without functions could commit calls | fixed |
+| [V15](V15.md) | A token cancelled request IDs outside its prefix | fixed |
+| [V16](V16.md) | A revocation was ignored after a missing newline | fixed |
 
 ## Halts, hangs and crashes
 

@@ -43,15 +43,22 @@ impl Frontend {
         let bad = || Refusal::bad_request("the path must end in /{id}/cancel");
         let id = decode("the request ID", path.strip_suffix("/cancel").ok_or_else(bad)?)?;
         check_id(&id)?;
+        let hex = id.strip_prefix(HASH).filter(|hex| hex.len() == 32);
+        let hash = hex.and_then(|hex| u128::from_str_radix(hex, 16).ok()).map(RequestHash);
+        // A hash may be that of any ID, so only a token without a prefix can give one.
+        caller.check_id(if hash.is_some() { "" } else { &id })?;
         let secret = self.control.borrow().view().map(|view| view.secret);
         let (secret, log) = secret.zip(self.browser.log.get()).ok_or(Refusal::UNAVAILABLE)?;
-        let hex = id.strip_prefix(HASH).filter(|hex| hex.len() == 32);
-        let listed = hex.and_then(|hex| u128::from_str_radix(hex, 16).ok());
-        let request = listed.map_or_else(|| RequestHash::of(&secret, &*id), RequestHash);
-        let record = ControlRecord::Cancellation(Cancellation { request }).encode();
-        match timeout(TUNING.replies.deadline, log.append(Stream::Control, record.into())).await {
-            Ok(Ok(_)) => Ok(json!({"id": format!("{HASH}{:032x}", request.0)}).to_string()),
-            _ => Err(Refusal::UNAVAILABLE),
-        }
+        // A request's own ID can look like a hash, and a hash can have left the list.
+        let is_listed = self.control.borrow().suspects().iter().any(|it| Some(it.request) == hash);
+        let literal = RequestHash::of(&secret, &*id);
+        let cancel = async {
+            for request in hash.into_iter().chain((!is_listed).then_some(literal)) {
+                let record = ControlRecord::Cancellation(Cancellation { request }).encode();
+                log.append(Stream::Control, record.into()).await.ok()?;
+            }
+            Some(json!({"id": format!("{HASH}{:032x}", hash.unwrap_or(literal).0)}).to_string())
+        };
+        timeout(TUNING.replies.deadline, cancel).await.ok().flatten().ok_or(Refusal::UNAVAILABLE)
     }
 }

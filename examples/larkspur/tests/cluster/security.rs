@@ -245,6 +245,8 @@ fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
     let soon = |is_done: &dyn Fn() -> bool| assert!(wait_until(Duration::from_secs(30), is_done));
     let shop = add("shop", "--functions wallet.*,seat.get --id-prefix shop-");
     let next = add("next", "--functions wallet.deposit --topics tickets");
+    let ops = add("ops", "--admin --functions * --id-prefix ops-");
+    let hasher = add("hasher", "--admin --functions * --id-prefix hash:");
     let watcher = add("watcher", "--admin");
     soon(&|| succeeds(&format!("status {watcher}")));
 
@@ -254,6 +256,7 @@ fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
     assert!(succeeds(&format!("{deposit} --id shop-1 {shop}")));
     assert!(succeeds(&format!("{deposit} --id until:4000000000:shop-2 {shop}")));
     assert!(succeeds(&format!("request shop-1 {shop}")));
+    assert!(succeeds(&format!("suspects cancel ops-1 {ops}")));
     for refused in [
         format!("call seat s purchase fan=ada {shop}"),
         format!("call promoter p get --read {shop}"),
@@ -265,6 +268,9 @@ fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
         format!("status {shop}"),
         format!("{deposit} {watcher}"),
         format!("call $imports notes write {watcher}"),
+        format!("suspects cancel shop-9 {ops}"),
+        format!("suspects cancel hash:{:032x} {ops}", 7),
+        format!("suspects cancel hash:{:032x} {hasher}", 7),
     ] {
         fails_with(&refused, "forbidden");
     }

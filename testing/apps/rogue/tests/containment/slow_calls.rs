@@ -70,11 +70,13 @@ fn an_operator_sees_a_slow_call_and_cancels_it() {
 fn cancelling_an_id_stops_a_call_that_has_not_finished_and_changes_no_reply() {
     let rig = Rig::start(2);
     let first = rig.client.call("early", "a", "add");
-    suspects(&rig, &["cancel", "early", "late/1"]);
+    let like_a_hash = &format!("hash:{:032x}", 7);
+    suspects(&rig, &["cancel", "early", "late/1", like_a_hash]);
     // Workers have read the cancellations once they have read a later cut.
     rig.client.call("between", "b", "add");
     assert_eq!(rig.client.call("early", "a", "add"), first);
     assert_eq!(rig.client.call("late/1", "a", "add")["error"]["code"], "set_aside");
+    assert_eq!(rig.client.call(like_a_hash, "a", "add")["error"]["code"], "set_aside");
     assert_eq!(rig.client.call("last", "a", "add")["result"], 2);
 }
 
