@@ -273,6 +273,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H95](H95.md) | A loop over 30,000 entities once got no final reply | fixed |
 | [H98](H98.md) | A starved store got nearly all workers evicted | partly fixed |
 | [H99](H99.md) | Slow listings made the next recovery long | fixed |
+| [H100](H100.md) | Each new view forgot that the store was crowded | fixed |
 
 ## Other broken promises
 

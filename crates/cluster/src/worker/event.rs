@@ -140,10 +140,7 @@ pub enum Event {
         is_behind: bool,
     },
     /// Whether calls must wait, for however long, because the store is short of room.
-    StoreShort {
-        view: ViewNumber,
-        is_short: bool,
-    },
+    StoreShort(bool),
     /// Some or all of the partitions of a load.
     Loaded {
         ticket: LoadTicket,

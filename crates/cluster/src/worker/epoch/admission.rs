@@ -43,7 +43,6 @@ pub(crate) struct Admission {
     /// Some worker has too much unsaved state, or waits for compaction.
     pub(super) anyone_full: bool,
     pub(crate) is_compaction_behind: bool,
-    pub(crate) is_store_short: bool,
     /// What this worker said of its unsaved state and of compaction in the last epoch.
     said_full: bool,
     said_behind: bool,
@@ -54,8 +53,8 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub(super) fn new(began: Duration, deferred: u64) -> Self {
-        Self { began, deferred, ..Self::default() }
+    pub(super) fn new(began: Duration, deferred: u64, carryover: &Carryover) -> Self {
+        Self { began, deferred, anyone_full: carryover.is_store_short, ..Self::default() }
     }
 
     pub(super) fn takes_input(&self, cx: &Context, is_draining: bool) -> bool {
@@ -74,12 +73,12 @@ impl Admission {
     }
 
     /// Whether this worker has stopped input for a reason that is gone. Only an epoch can say so.
-    pub(super) fn has_news(&self, is_full: impl FnOnce() -> bool) -> bool {
-        (self.said_full && !is_full()) || (self.said_behind && !self.awaits_compaction())
+    pub(super) fn has_news(&self, carryover: &Carryover, is_full: impl FnOnce() -> bool) -> bool {
+        (self.said_full && !is_full()) || (self.said_behind && !self.awaits_compaction(carryover))
     }
 
-    fn awaits_compaction(&self) -> bool {
-        self.is_compaction_behind || self.is_store_short
+    fn awaits_compaction(&self, carryover: &Carryover) -> bool {
+        self.is_compaction_behind || carryover.is_store_short
     }
 
     /// Takes this worker's `usage` in the last epoch, and whether it has too much unsaved state.
@@ -92,7 +91,7 @@ impl Admission {
     ) -> EpochStatus {
         carryover.size.report(&mut usage, std::mem::take(&mut carryover.meter.epoch_work));
         self.is_compaction_behind &= self.compaction_deadline.is_none_or(|it| cx.now.elapsed < it);
-        (self.said_full, self.said_behind) = (full, self.awaits_compaction());
+        (self.said_full, self.said_behind) = (full, self.awaits_compaction(carryover));
         let usage = Some(Box::new(usage));
         EpochStatus { full, awaits_compaction: self.said_behind, usage, ..EpochStatus::default() }
     }

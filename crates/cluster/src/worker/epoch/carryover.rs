@@ -34,6 +34,7 @@ pub(crate) struct Carryover {
     /// Some member said that of itself in the last epoch.
     pub(crate) is_anyone_cut_off: bool,
     pub(crate) log_space: LogSpace,
+    pub(crate) is_store_short: bool,
 }
 
 impl Carryover {
@@ -46,6 +47,7 @@ impl Carryover {
             is_cut_off: false,
             is_anyone_cut_off: false,
             log_space: LogSpace::Enough,
+            is_store_short: false,
         }
     }
 }

@@ -314,8 +314,7 @@ impl World {
     }
 
     pub(crate) fn report_room(&mut self, name: &str, is_short: bool) {
-        let (view, _) = self.node(name).saving;
-        self.tell(name, Event::StoreShort { view, is_short });
+        self.tell(name, Event::StoreShort(is_short));
     }
 
     pub(crate) fn report_compaction(&mut self, name: &str, is_behind: bool) {

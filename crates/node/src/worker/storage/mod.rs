@@ -47,6 +47,7 @@ pub(super) struct Storage {
     retry: Retry,
     compaction_rate: f64,
     store_bytes: Option<u64>,
+    room: watch::Sender<Room>,
     metrics: Metrics,
     store: Arc<dyn ObjectStore>,
     health: HealthReporter,
@@ -89,6 +90,7 @@ impl Storage {
             retry,
             compaction_rate: settings.compaction_rate,
             store_bytes: settings.store_bytes,
+            room: watch::Sender::new(Room::new(settings.store_bytes, 1)),
             metrics,
             store,
             health,
@@ -116,7 +118,14 @@ impl Storage {
 
     pub(super) fn inspect(&self, secret: Secret) {
         let (snapshots, retry) = (self.snapshots.snapshots.through(Sceptical), self.retry);
+        let (store, room) = (Arc::clone(&self.store), self.store_bytes.map(|_| self.room.clone()));
         self.inbox.detach(|inbox| async move {
+            if let Some(room) = room {
+                let listed = retry.until_available(|| store.list()).await.unwrap_or_default();
+                room.send_modify(|it| it.found(listed.iter().map(|it| it.bytes).sum()));
+                let is_short = room.borrow().stops_input(false);
+                inbox.tell(Event::StoreShort(is_short)).await;
+            }
             let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
             inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
         });
@@ -137,6 +146,8 @@ impl Storage {
     }
 
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
+        let room = self.room.borrow().for_view(view.placement.workers);
+        self.room = watch::Sender::new(room);
         let (queue, queued) = mpsc::channel(1);
         let (lookups, asked) = mpsc::unbounded_channel();
         let (fetches, wanted) = mpsc::unbounded_channel();
@@ -146,9 +157,9 @@ impl Storage {
         let (retry, compaction_rate, size) = (self.retry, self.compaction_rate, self.store_bytes);
         let slow_names =
             SlowNames { store: Arc::clone(&self.store), me, health: self.health.clone() };
+        let room = self.room.clone();
         let saver = self.inbox.spawn(|inbox| async move {
             let pacer = Pacer::new(me, view.placement.workers, compaction_rate);
-            let room = watch::Sender::new(Room::new(size, view.placement.workers));
             let saver = Saver { view, pacer, room, retry, metrics, inbox, slow_names, view_check };
             let serving = async {
                 let snapshots = retry.until_available(|| snapshots.get(&saver.view)).await?;

@@ -8,6 +8,8 @@
 //!    A checkpoint's object is free only once all its partitions are merged, so a copy of the live state must still fit.
 //! 2. In a *tight* one, compaction also waits until its earlier inputs are deleted.
 //! 3. In a *full* one, input waits in any case. Compaction never stops for good, since nothing else can end that.
+//!
+//! All of this outlasts a view. No worker knows what the last view has left to clean-up, so waits last until that has had its time.
 
 use std::collections::VecDeque;
 
@@ -27,6 +29,11 @@ pub(super) struct Room {
     written: u64,
     /// [`Usage::inherited`] in the recent listings and the one before those, each with its time.
     inherited: VecDeque<(Instant, u64)>,
+    /// Clean-up has had its time since this view's first listing.
+    is_settled: bool,
+    /// Whether input waits, and whether it did as the last view ended.
+    is_short: bool,
+    was_short: bool,
 }
 
 impl Room {
@@ -39,7 +46,31 @@ impl Room {
             live: 0,
             written: 0,
             inherited: VecDeque::new(),
+            is_settled: true,
+            is_short: false,
+            was_short: false,
         }
+    }
+
+    pub(super) fn for_view(&self, workers: u16) -> Self {
+        let total = self.usage.total + self.written * self.workers;
+        Self {
+            usage: Usage { total, mirrors: self.usage.mirrors, ..Usage::default() },
+            live: self.live * self.workers / u64::from(workers),
+            is_settled: false,
+            is_short: self.is_short,
+            was_short: self.is_short,
+            ..Self::new(Some(self.size), workers)
+        }
+    }
+
+    /// Takes the store's size from before this worker's first view.
+    pub(super) fn found(&mut self, total: u64) {
+        self.usage.total = total;
+    }
+
+    pub(super) fn note_verdict(&mut self, is_short: bool) {
+        self.is_short = is_short;
     }
 
     pub(super) fn saved(&mut self, bytes: u64, live: u64) {
@@ -57,6 +88,7 @@ impl Room {
         while self.inherited.get(1).is_some_and(|it| it.0.elapsed() > TUNING.room.cleaning_time) {
             self.inherited.pop_front();
         }
+        self.is_settled |= self.inherited[0].0.elapsed() > TUNING.room.cleaning_time;
     }
 
     fn share(&self, percent: u64) -> u64 {
@@ -96,10 +128,12 @@ impl Room {
 
     pub(super) fn stops_compaction(&self) -> bool {
         self.is_above(TUNING.room.tight_percent) && self.is_much(self.dropped() + self.written)
+            || self.is_above(TUNING.room.full_percent) && !self.is_settled
     }
 
     pub(super) fn stops_input(&self, is_compacting: bool) -> bool {
-        self.is_crowded() && (is_compacting || self.is_much(self.dropped()))
+        let awaits_cleaning = self.is_much(self.dropped()) || (self.was_short && !self.is_settled);
+        self.is_crowded() && (is_compacting || awaits_cleaning)
             || self.is_above(TUNING.room.full_percent)
     }
 }
@@ -153,6 +187,22 @@ mod tests {
             let mut room = Room::new(Some(1000), 2);
             room.listed(Usage { total, dropped, ..Usage::default() }, 0);
             assert_eq!(waits(&room), expected, "{total}, {dropped}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_view_waits_for_the_last_ones_garbage() {
+        for (total, was_short) in [(780, false), (780, true), (900, true)] {
+            let mut room = Room::new(Some(1000), 2);
+            room.wrote(total / 2);
+            room.note_verdict(was_short);
+            room = room.for_view(3);
+            for _ in 0..2 {
+                assert_eq!(waits(&room), [was_short, true, total == 900]);
+                room.listed(Usage { total, ..Usage::default() }, 0);
+                sleep(2 * TUNING.room.cleaning_time).await;
+            }
+            assert_eq!(waits(&room), [total == 900, true, false]);
         }
     }
 

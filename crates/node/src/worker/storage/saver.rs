@@ -150,7 +150,7 @@ impl Saver {
         let mut compactions = JoinSet::new();
         let (backlog, mut changes) = watch::channel(Backlog::default());
         let (mut is_first, mut has_stopped_input) = (true, false);
-        let (mut room, mut lacks_room) = (self.room.subscribe(), false);
+        let (mut room, mut lacks_room) = (self.room.subscribe(), None);
         loop {
             let is_compacting = !compactions.is_empty();
             tokio::select! {
@@ -192,7 +192,7 @@ impl Saver {
                 }
                 Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked"),
                 _ = changes.wait_for(|it| it.stops_input() != has_stopped_input).map(drop) => {}
-                _ = room.wait_for(|it| it.stops_input(is_compacting) != lacks_room).map(drop) => {}
+                _ = room.wait_for(|it| Some(it.stops_input(is_compacting)) != lacks_room).map(drop) => {}
             }
             while self.pacer.allows_merging()
                 && let Some(compaction) = writer.compaction()
@@ -210,8 +210,9 @@ impl Saver {
                 self.inbox.tell(Event::CompactionBehind { view, is_behind }).await;
             }
             let is_short = self.room.borrow().stops_input(!compactions.is_empty());
-            if is_short != std::mem::replace(&mut lacks_room, is_short) {
-                self.inbox.tell(Event::StoreShort { view, is_short }).await;
+            if lacks_room.replace(is_short) != Some(is_short) {
+                self.room.send_modify(|it| it.note_verdict(is_short));
+                self.inbox.tell(Event::StoreShort(is_short)).await;
             }
         }
     }
@@ -224,6 +225,7 @@ impl Saver {
     ) -> Result<(), Error> {
         let staged = writer.stage_ahead(changes).await;
         self.retry.until_available(|| staged.store()).await?;
+        self.room.send_modify(|it| it.wrote(staged.bytes() as u64));
         tracing::info!(
             bytes = staged.bytes(),
             "stored some recovered writes, to make room for more"

@@ -50,8 +50,8 @@ impl Member {
         self.start(greet());
     }
 
-    pub fn scribble(&mut self) {
-        self.diary = format!("{:10}", self.visit()).repeat(100_000);
+    pub fn scribble(&mut self, bytes: usize) {
+        self.diary = format!("{:10}", self.visit()).repeat(bytes / 10);
     }
 
     pub fn leave(&mut self) {
