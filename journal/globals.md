@@ -89,7 +89,7 @@ Beside a thread or a library's state, a worker can undo a change, refuse the cal
 - **Refusing fails correct programs.** A cache beside an error reporter's thread or beside NumPy looks just the same, and the guide has always allowed it. The abort would not take the change back either.
 - **Restarting the worker after a run that did not count** would never end. Most runs that set something up are discarded, as when they need another worker's entity.
 
-A counter aborts there too, since the second run needs no undoing.
+A counter aborts there too, since the second run needs no undoing. But a variable whose change has stayed is no longer watched. So that holds only for the function that changed it first, and until one of its calls has passed.
 
 ## Large tables
 

@@ -15,4 +15,8 @@
 **Still open.** A `datetime` with a `ZoneInfo` arrives as the same time with a fixed offset. A refusal was built and [taken back](../passed-values.md), because the guide promises that this works, and programs rely on it.
 To carry the zone's name would change the JSON of stored timers and request IDs, and no other language's client could read it.
 It could be carried between functions alone, but that was not built, since it breaks programs that follow the guide. A callee that stores its argument would abort, as a field refuses a `ZoneInfo`.
-Worse, Python subtracts two times of one zone by their clocks. So a callee's `end - start` would silently change by an hour across a change to summer time. `test_a_datetime_keeps_its_zone` is expected to fail.
+Worse, Python subtracts two times of one zone by their clocks. So a callee's `end - start` would silently change by an hour across a change to summer time.
+
+So no fix is possible while programs that follow the guide keep their results. Take one that passes two times in Paris to a callee, which stores the first and returns the hours between them. The guide of fb3f8a36 says that they arrive with fixed offsets.
+They can arrive so, arrive with their zone, or be refused. The second aborts that program or changes its result, and the third aborts it. To refuse only later arithmetic fails it too, since `start + timedelta(hours=24)` is right in one program and an hour off in another.
+`test_a_datetime_keeps_its_zone` is expected to fail.

@@ -22,4 +22,14 @@ Through `self`, it could still change a list in place that its caller had read, 
 **Limits.** A result that its caller ignores is checked only against constraints. No code can see it.
 
 **Still open.** Encoding a field around every call makes a loop over it quadratic, and would get correct calls set aside. So after 256 KiB in a run, only a function's first, second, fourth call and so on are checked.
-A change in another call commits as the caller's own would. `test_not_even_once_in_a_long_loop` is expected to fail.
+A change in another call commits as the caller's own would. It is saved with the transaction, and the reply is the one that the code gives, so only the abort is missing.
+
+To tell whose change it was, the runtime must either look at the whole value around each call, or be told of each write.
+
+| way | why not |
+|---|---|
+| Look at the value. | Any part that it skips may be the one that changed. Encoding a list of 10,000 records around each of 10,000 calls would take 15 s, by the time of 50 encodings, and `--call-time` is 2 s. A quicker comparison only moves that size. |
+| Be told. | Python has no hook for a write to a list. A subclass changes `type(items)`, misses C code such as `heapq`, and cannot replace a list that the caller has made and still holds. |
+| Abort once the checks cost too much. | That fails every correct loop of that size. |
+
+`test_not_even_once_in_a_long_loop` is expected to fail.

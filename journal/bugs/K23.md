@@ -37,7 +37,9 @@ A review found four things that tokens still shared.
 **Still open.**
 
 - Request IDs are one namespace, so that a call which is retried with a new token runs once. A token without `--id-prefix` can therefore use an ID that it knows or guesses another will use.
-  The cluster cannot tell that from a retry under a new token, and a namespace for each token would run such a retry twice. `test_a_token_cannot_use_up_anothers_id` is expected to fail.
+  The cluster cannot tell that from a retry under a new token, and a namespace for each token would run such a retry twice.
+  A namespace for each token's name would too, since a token is replaced by adding one with another name. To run a call whose ID another token has used for *different* contents would pay twice if a retry under a new token differs at all, which `id_reused` is there to stop.
+  A prefix by default would refuse the IDs of every program that follows the guide. `test_a_token_cannot_use_up_anothers_id` is expected to fail.
 
 **Limits.**
 

@@ -19,4 +19,6 @@ At first the third gave its own process away instead. An independent check found
 **Limits.** The later lines of its own batch still wait for a slow check, and so do other slow checks.
 
 **Still open.** A set that a function builds cannot be watched, and a secret seed would not change the hashes of numbers. Such a call is [a slow call](K42.md) like any other, and is [set aside](../slow-calls.md). A `max_length` on the list prevents it.
+We tried whether a gateway could refuse lists that would collide in a set, as it does for declared sets. But a function hashes what it computes. 20,000 strings made a set in 2 ms, and `{int(it) for it in texts}` took 4.9 s.
+So did harmless-looking integers after `// 100` or `>> 16`. For any check of arguments there is such a function, so only the limits on a call's time can bound it.
 `test_colliding_numbers_do_not_slow_a_function_that_builds_a_set` is expected to fail.

@@ -13,4 +13,5 @@ In an outage, or an overload in which answers keep coming, the room paces its ca
 
 **Cost.** If some keys are stuck and others are not, only the timeout bounds how many stuck calls a client holds, as in Rust and TypeScript.
 
-**Still open.** The first calls behind each 20,000 stuck ones wait for 0.1 s and one answer. Until then the client cannot tell them from a flood. `test_a_burst_behind_stuck_calls_is_sent_at_once` is expected to fail.
+**Still open.** The first calls behind each 20,000 stuck ones wait for 0.1 s and one answer. Until then the client cannot tell them from a flood: in both, 20,000 calls are open and none has an answer.
+A client that sends them at once therefore has no bound at all, and a loop that queues millions of calls would use up its memory and their timeouts. `test_a_burst_behind_stuck_calls_is_sent_at_once` is expected to fail.

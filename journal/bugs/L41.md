@@ -20,4 +20,6 @@ To convert in place would put a `Decimal` into the caller's `list[str]`. To refu
 A change after the callee has returned is not noticed if only a local variable had the original.
 
 **Still open.** An `int` in a collection of `Decimal`s now reaches the callee as an `int`, as it did in fb3f8a36, so dividing it gives a `float`. Converting it takes a copy, and would abort the correct program above.
+A callee can get the caller's list as it is, a copy, that list with other items, or an abort. Putting `Decimal`s into it, even only during the call, breaks a callee that also reads it as the caller's `list[int]` field, and a copy that is written back hides the callee's changes from that field meanwhile.
+So only the first keeps the results of correct programs. The value then arrives as it was given, with the same classes.
 `test_whole_numbers_in_a_list_of_decimals_divide_as_decimals` is expected to fail.

@@ -140,7 +140,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W79](W79.md) | A call through `self` changed values, and passed some that broke their hints | fixed |
 | [W80](W80.md) | Bytes in a `dict` for a model arrived as their base64 text | fixed |
 | [W81](W81.md) | A model's unset members arrived as set | fixed |
-| [W82](W82.md) | An `Abort` with another base could be caught | partly fixed |
+| [W82](W82.md) | An `Abort` with another base could be caught | fixed |
 | [W85](W85.md) | A client's `OrderedDict` arrived sorted by key | fixed |
 | [W83](W83.md) | A stuck action from a backup was called refused | fixed |
 | [W84](W84.md) | An old confirmation vouched for a clock that had jumped since | fixed |
@@ -345,7 +345,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K14 and K20 in Rust](K14-rust.md) | A client gets another value | partly fixed |
 | [K14](K14-python.md) | Python values that changed on their way | partly fixed |
 | [K15](K15.md) | An integer wrapped through `as`, and was committed | partly fixed |
-| [K16](K16-python.md) | What a Python version does not cover | open |
+| [K16](K16-python.md) | What a Python version does not cover | partly fixed |
 | [K17](K17.md) | A clock that is under seven days ahead is believed | open |
 | [K18](K18.md) | `--accept-replay-through` changes final replies | partly fixed |
 | [K19](K19.md) | `too_deep` depended on what had run before | fixed |

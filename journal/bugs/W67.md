@@ -25,4 +25,5 @@ After `id_reused` it now reads the function's defaults from the gateway's OpenAP
 
 **Still open.** If the function takes a plain `dict`, an ID that is reused by mistake for another model can get the first reply, if the two differ only in members that were never set.
 An earlier client sent the same bytes for both, so nothing can tell that from a true repeat. We tried refusing both, and a correct program's repeat then got `id_reused` after an upgrade.
+That answer advises a new ID, and so a second payment. The cluster keeps only a hash of the first call, without its client's release, so it cannot settle the matter either.
 `test_another_model_does_not_match_if_the_function_takes_a_plain_dict` is expected to fail.

@@ -9,9 +9,9 @@
 **Fix.** A subclass with another `__new__` gets one that notes the abort. `__init_subclass__` found those, unless an earlier base had one that does not call `super()`.
 So loading also goes through all subclasses, and from then on `__build_class__` shows each new one.
 
-**Test.** `test_an_abort_cannot_be_caught` and the test after it, in `python/tests/test_direct_calls.py`.
+No hook shows a class that a running function makes by calling `type`, behind such a base, and a metaclass would clash with `ABCMeta`. But the class is among the subclasses of `Abort` until garbage is collected.
+So those are searched before each collection in a function, and when it ends. A function that has made such a class aborts, and the message says how to make it instead.
 
-**Cost.** None.
+**Test.** `test_an_abort_cannot_be_caught` and the two tests after it, in `python/tests/test_direct_calls.py`.
 
-**Still open.** It can be caught if a running function makes the class by calling `type`, behind such a base. A metaclass would cover that, but would clash with `ABCMeta` in programs that work today.
-The last case of `test_not_even_behind_a_base_that_hides_its_subclasses` is expected to fail.
+**Cost.** Each run walks the application's subclasses of `Abort`, if it has any. A function that makes such a class aborts even if it never raises one.

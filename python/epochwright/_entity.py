@@ -54,26 +54,35 @@ class Abort(BaseException):
         self.message = message
 
 
-def _note_instances(kind: Any) -> None:
-    """The `__new__` of another base, such as `Exception`, does not call that of `Abort`."""
+def _note_instances(kind: Any) -> bool:
+    """The `__new__` of another base, such as `Exception`, does not call that of `Abort`. Returns
+    whether instances have gone unnoted so far."""
     if not (issubclass(type(kind), type) and issubclass(kind, Abort)):
-        return
+        return False
     make = kind.__new__
 
     def make_and_note(cls: type, /, *args: Any, **kwargs: Any) -> Any:
         _native.note_abort(made := make(cls, *args, **kwargs))
         return made
 
-    if make is not Abort.__new__ and getattr(make, "__code__", None) is not make_and_note.__code__:
-        type.__setattr__(kind, "__new__", staticmethod(make_and_note))
+    if make is Abort.__new__ or getattr(make, "__code__", None) is make_and_note.__code__:
+        return False
+    type.__setattr__(kind, "__new__", staticmethod(make_and_note))
+    return True
+
+
+def _note_hidden_aborts() -> list[str]:
+    """Returns the names of the classes that it has found."""
+    kinds = Abort.__subclasses__()
+    for kind in kinds:
+        kinds += type.__subclasses__(kind)
+    return [it.__name__ for it in kinds if it.__new__ is not Abort.__new__ and _note_instances(it)]
 
 
 def find_hidden_aborts() -> None:
     """Another base's `__init_subclass__` may not call that of `Abort`."""
-    kinds = [Abort]
-    for kind in kinds:
-        _note_instances(kind)
-        kinds += type.__subclasses__(kind)
+    _note_hidden_aborts()
+    _native.watch_abort_classes(Abort.__subclasses__, _note_hidden_aborts)
     if type(build := builtins.__build_class__) is not _native.ClassBuilder:
         builtins.__build_class__ = _native.ClassBuilder(build, _note_instances)
 

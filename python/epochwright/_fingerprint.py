@@ -21,6 +21,7 @@ from . import _native
 from ._bundle import Bundle
 from ._entity import Entity
 from ._owners import NOT_THE_APPLICATIONS, is_installed
+from ._settings import Settings
 
 _STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib"))
 _releases_by_top = functools.cache(importlib.metadata.packages_distributions)
@@ -31,6 +32,7 @@ def fingerprint(
     variables: dict[str, str],
     libraries: "Libraries",
     entities: Sequence[type[Entity]],
+    machine_code: Iterable[str],
 ) -> str:
     parts = [f"main {bundle.module}", f"optimize {sys.flags.optimize}"]
     parts += [f"module {name} {_digest(it.code)}" for name, it in bundle.modules.items()]
@@ -40,7 +42,7 @@ def fingerprint(
         name = os.path.relpath(path, bundle.root) if is_inside else (number, Path(path).name)
         parts.append(f"file {name!r} {entry.is_folder} {entry.digest}")
     parts += [f"variable {it!r}" for it in variables.items()]
-    return hash_of([*parts, *libraries.parts(), *defaults(entities)])
+    return hash_of([*parts, *libraries.parts(), *machine_code, *defaults(entities)])
 
 
 def defaults(entities: Iterable[type[Entity]]) -> Iterator[str]:
@@ -91,6 +93,31 @@ class Libraries:
         for name, module in self._modules.items():
             if (code := _code_of(module)) and _digest(code) not in released:
                 yield f"module {name} {_digest(code)}"
+
+
+def shared_libraries() -> set[str]:
+    """The paths of the machine code that this process has loaded."""
+    with contextlib.suppress(FileNotFoundError), open("/proc/self/maps", "rb") as maps:
+        return {*map(os.fsdecode, re.findall(rb"(?m)^\S+ ..x. \S+ \S+ \S+ +(/.*)", maps.read()))}
+    return set()
+
+
+def own_shared_libraries(paths: Iterable[str], bundle: Bundle, settings: Settings) -> Iterator[str]:
+    """Not those of the system, of Python or of a library, which differ between platforms. What is
+    compiled while loading lies in a temporary or a hidden folder, and differs between loads."""
+    others = [
+        f"{sys.prefix}/lib",
+        f"{sys.base_prefix}/lib",
+        "/tmp",
+        os.environ.get("TMPDIR") or "/tmp",
+    ]
+    for path in map(Path, paths):
+        is_other = any(map(path.is_relative_to, others)) and not path.is_relative_to(bundle.root)
+        is_other |= "__pycache__" in path.parts or settings.needs_declaring(str(path))
+        if path.is_file() and not (
+            is_other or is_installed(str(path)) or settings.is_per_node(str(path))
+        ):
+            yield f"shared library {_digest(path.read_bytes())}"
 
 
 def _code_of(module: ModuleType) -> bytes:

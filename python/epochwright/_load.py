@@ -14,7 +14,7 @@ from ._declaration import declare
 from ._early_version import early_fingerprint
 from ._entity import Entity
 from ._files import Files
-from ._fingerprint import Libraries, file_of, fingerprint
+from ._fingerprint import Libraries, file_of, fingerprint, own_shared_libraries, shared_libraries
 from ._settings import Settings, read_declarations
 from ._sources import Sources
 
@@ -34,6 +34,7 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
     _owners.claim(bundle.packages, [bundle.root])
     settings, sources = Settings(bundle), Sources(bundle)
     _ambient.guard()
+    code_before = shared_libraries()
     with bundle.where_it_first_loaded(), settings.first_load():
         modules_before, variables_before = set(sys.modules), set(os.environ)
         settings.hide_other_variables()
@@ -71,7 +72,8 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
     sources.has_library = libraries.has
 
     start = f"{getattr(module, '__version__', '0')}+{sys.implementation.cache_tag}."
-    version = start + fingerprint(bundle, settings.versioned(), libraries, entities)
+    machine_code = own_shared_libraries(shared_libraries() - code_before, bundle, settings)
+    version = start + fingerprint(bundle, settings.versioned(), libraries, entities, machine_code)
     early_version = start + early_fingerprint(bundle, entities)
     vouched = getattr(module, "__same_types_as__", "")
     same_types_as = [early_version, *([vouched] if isinstance(vouched, str) else vouched)]

@@ -1,13 +1,16 @@
 //! Finds why a function that has returned must abort, such as an `Abort` that it has raised and caught.
 //! Raising one gives it a traceback.
 
+use std::sync::OnceLock;
+
+use epochwright_engine::Stop;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyBaseException;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyType, PyWeakrefReference};
 
-use crate::frame::Frame;
+use crate::frame::{Frame, apart};
 use crate::reachability::is_unreachable;
 
 /// Those that were made outside functions, such as a module's constants. Any function may raise them.
@@ -53,6 +56,27 @@ impl ClassBuilder {
         }
         Ok(made)
     }
+}
+
+/// What lists the direct subclasses of `Abort`, and what finds those whose instances were not noted.
+static CLASS_SEARCH: OnceLock<[Py<PyAny>; 2]> = OnceLock::new();
+
+#[pyfunction]
+pub(crate) fn watch_abort_classes(subclasses: Py<PyAny>, find_hidden: Py<PyAny>) {
+    CLASS_SEARCH.get_or_init(|| [subclasses, find_hidden]);
+}
+
+/// No hook shows a class that is made by calling `type`, behind a base that hides its subclasses. Nobody can
+/// tell whether an instance was caught, so its maker aborts. Only a collection of garbage frees a class, so
+/// this runs before each, and when a function ends.
+pub(crate) fn refuse_hidden_aborts(py: Python<'_>) -> Option<Stop> {
+    let [subclasses, find_hidden] = CLASS_SEARCH.get()?;
+    subclasses.call0(py).ok()?.is_truthy(py).ok()?.then_some(())?;
+    let names: Vec<String> = apart(py, || find_hidden.call0(py).ok()?.extract(py).ok())?;
+    let advice = "make it with a `class` statement, or put `Abort` first among its bases";
+    let message =
+        format!("TypeError: nothing would notice a caught `{}`; {advice}", names.first()?);
+    Some(Stop::abort("exception", message))
 }
 
 fn shared(py: Python<'_>) -> Vec<Bound<'_, PyAny>> {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 
-use crate::aborts::with_unraised_aborts;
+use crate::aborts::{refuse_hidden_aborts, with_unraised_aborts};
 use crate::action::{self, Action, Takers};
 use crate::export::write_json;
 use crate::field::{Field, Fields};
@@ -355,6 +355,7 @@ impl Functions {
             changes: Default::default(),
             stop: None,
             aborts: Vec::new(),
+            hidden_abort: None,
             last_checks: Vec::new(),
             printed: Default::default(),
         };
@@ -366,6 +367,8 @@ impl Functions {
             })
         };
         let returned = isolated(py, || with_unraised_aborts(py, run));
+        let hidden = refuse_hidden_aborts(py).or(frame.hidden_abort.take());
+        let returned = returned.and_then(|result| hidden.map_or(Ok(result), Err));
         frame.printed.flush(frame.scope);
         frame.stop.map_or(returned, Err).map_err(|mut stop| {
             if let Stop::Abort(abort) = &mut stop {

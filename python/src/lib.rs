@@ -112,7 +112,7 @@ fn warn(text: &str) {
 mod _native {
     #[pymodule_export]
     use super::{
-        aborts::{ClassBuilder, check_at_end, note_abort},
+        aborts::{ClassBuilder, check_at_end, note_abort, watch_abort_classes},
         action::Action,
         addition::Additions,
         application::{Application, check_kept},

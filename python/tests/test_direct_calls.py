@@ -102,6 +102,14 @@ def test_not_even_behind_a_base_that_hides_its_subclasses(kind):
         Kit(Purse).entity(Purse, "ada").catch(f"self._pay('{kind}()')")
 
 
+def test_nor_if_its_class_is_gone_by_the_end() -> None:
+    purse = Kit(Purse).entity(Purse, "ada")
+    caught = """self.catch('self._pay(%r)' % 'type("Made", (Quiet, Abort), {})()')"""
+    with pytest.raises(Aborted, match="a caught `Made`"):
+        purse.run(f"{caught} or 0 * __import__('gc').collect()")
+    assert purse.run("0 * __import__('gc').collect()") == 0
+
+
 def test_what_raises_no_abort_commits():
     purse = Kit(Purse).entity(Purse, "ada")
     for code in ["Abort('unused')", "self._pay('KeyError(1)')", "self.add(None)"]:
