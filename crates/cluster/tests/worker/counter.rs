@@ -20,7 +20,8 @@ impl Counter {
         Self {
             version,
             stride,
-            functions: ["add", "time", "add_later", "add_and_fill", "add_entry", "add_and_emit"].map(function),
+            functions: ["add", "time", "add_later", "add_and_fill", "add_entry", "add_and_emit"]
+                .map(function),
         }
     }
 }

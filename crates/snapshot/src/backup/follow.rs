@@ -59,7 +59,8 @@ impl Backups {
         if is_any_there.await? || !self.has(&previous.name.to_string()).await? {
             return Ok(None);
         }
-        let copy = async |object, contents| self.copy_object(source, object, contents).await;
+        let copy =
+            async |object, contents| self.copy_object(source, backup, object, contents).await;
         self.for_each_object(new.clone(), copy).await?;
         Ok(Some(new.map(|(_, contents)| contents.bytes).sum()))
     }

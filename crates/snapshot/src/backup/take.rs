@@ -188,7 +188,7 @@ impl Backups {
                 }
             }
             *new_bytes.lock() += contents.bytes;
-            self.copy_object(source, object, contents).await
+            self.copy_object(source, backup, object, contents).await
         };
         self.for_each_object(backup.objects(), copy).await?;
         Ok(new_bytes.into_inner())
@@ -197,9 +197,17 @@ impl Backups {
     pub(super) async fn copy_object(
         &self,
         source: &Snapshots,
+        backup: &Backup,
         object: ObjectName,
         contents: Contents,
     ) -> Result<(), BackupError> {
+        if backup.remains.contains_key(&object) {
+            let left = self.read_remains(source, &backup.manifest, object).await?;
+            let left = left.filter(|it| Contents::of(it) == contents);
+            let left =
+                left.ok_or_else(|| Error::corrupt(object, "it has changed during the backup"))?;
+            return self.put(&stored_name(object, contents), left).await;
+        }
         let bytes = match self.read_object(&*source.store, &object.to_string(), contents).await {
             Err(damage @ Error::Corrupt { .. }) => {
                 let data = source.repaired_data(object, contents).await?.ok_or(damage)?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::expiry::Second;
 use epochwright_engine::{IdHash, Malformed, PartitionId, Placement, Secret, kind};
-use epochwright_snapshot::backup::Backups;
+use epochwright_snapshot::backup::{Backups, Flaws, Trust};
 use epochwright_snapshot::{
     Error, InlineSpawner, MemoryStore, ObjectStore, Sink, Snapshots, Tuning,
 };
@@ -184,4 +184,29 @@ fn a_restored_store_has_mirrors() {
     let [_, checkpoint] = [restore(), restore()];
     let expected = Ok(recover(&target, &checkpoint).unwrap());
     without_each(&*store, |name| assert_eq!(recover(&target, &checkpoint), expected, "{name}"));
+}
+
+#[test]
+fn a_backup_has_all_that_is_in_the_mirror_of_a_lost_object() {
+    for lost in
+        objects(&cluster(Tuning::DEFAULT).store.objects).iter().filter(|it| it.0.starts_with('v'))
+    {
+        let cluster = cluster(Tuning::DEFAULT);
+        let restored = || {
+            let [place, store] = [(); 2].map(|()| Arc::<MemoryStore>::default());
+            let backups = Backups::new(place, Arc::new(InlineSpawner), Tuning::DEFAULT);
+            let target = Snapshots::new(store, Arc::new(InlineSpawner), Tuning::DEFAULT);
+            let (flaws, last) =
+                (Flaws { accepts_loss: true, ..Flaws::default() }, newest(&cluster));
+            let point = RestorePoint::new(last, 0, Default::default());
+            let taking =
+                backups.take_accepting(flaws, Trust::Nothing, &cluster.snapshots, last, point, 1);
+            let point =
+                block_on(backups.restore(&block_on(taking).unwrap().0, &target, 7, || 1000));
+            recover(&target, &point.unwrap().checkpoint()).unwrap()
+        };
+        let expected = restored();
+        block_on(cluster.store.delete(&lost.0)).unwrap();
+        assert_eq!(restored(), expected, "{}", lost.0);
+    }
 }
