@@ -274,6 +274,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H98](H98.md) | A starved store got nearly all workers evicted | partly fixed |
 | [H99](H99.md) | Slow listings made the next recovery long | fixed |
 | [H100](H100.md) | Each new view forgot that the store was crowded | fixed |
+| [H101](H101.md) | A crashed `up --replicated` of fb3f8a36 did not open | fixed |
 
 ## Other broken promises
 

@@ -40,6 +40,14 @@ impl Program {
         command
     }
 
+    /// Whether it is of a release that lacks this option of a command.
+    pub(crate) fn lacks_option(&self, command: &str, option: &str) -> bool {
+        let help = self.command().args([command, "--help"]).output();
+        help.is_ok_and(|it| {
+            it.status.success() && !String::from_utf8_lossy(&it.stdout).contains(option)
+        })
+    }
+
     pub(crate) fn words(&self) -> Vec<String> {
         [&self.path].into_iter().chain(&self.arguments).cloned().collect()
     }
@@ -48,5 +56,23 @@ impl Program {
 impl<P: AsRef<OsStr> + ?Sized> From<&P> for Program {
     fn from(path: &P) -> Self {
         Self { path: path.as_ref().to_string_lossy().into(), arguments: Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_help_text_without_an_option_shows_that_a_program_lacks_it() {
+        let lacks = |script| {
+            let program =
+                Program { path: "sh".into(), arguments: ["-c", script].map(String::from).into() };
+            program.lacks_option("worker", "--store-limit")
+        };
+        assert_eq!(
+            ["echo --store", "echo --store-limit", "exit 1"].map(lacks),
+            [true, false, false]
+        );
     }
 }

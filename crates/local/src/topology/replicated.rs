@@ -126,7 +126,10 @@ impl TopologyBuilder<'_> {
         let size = |index| {
             crate::launcher::osd_mib(&self.dir.join(format!("store-{index}")), self.args.store_gib)
         };
-        Ok(Storage { log, store: prepared.store, store_mib: (0..3).map(size).min() })
+        // A cluster that crashed under an earlier release is recovered by that release's program.
+        let takes_limit = !self.program.lacks_option("worker", "--store-limit");
+        let store_mib = (0..3).map(size).min().filter(|_| takes_limit);
+        Ok(Storage { log, store: prepared.store, store_mib })
     }
 
     fn embedded_replicas(&mut self, ports: [u16; 3], name: fn(usize) -> String) -> String {
