@@ -12,9 +12,12 @@ It waits up to a minute for the holders to end, and not at all once one is stuck
 Erasing the key was rejected. An action's `undo` still has to run on that entity, and a lane that forgets a key could call its entity twice.
 Failing for every unfinished job was rejected too, since one stuck job would then fail every scheduled purge, although nothing of it was deleted.
 
-**Test.** The two tests in `testing/apps/rogue/tests/containment/held_keys.rs` run real processes. Both fail without the fix.
+**A review** broke the first version. It waited only for the holders that it had first found, but an action's `undo` can start more work on the deleted entity. A purge now remembers each proven deletion, and counts later holders of that key too.
+It does not do so for an entity that merely does not exist, or one that has no state and keeps starting actions would fail every purge.
+
+**Test.** The three tests in `testing/apps/rogue/tests/containment/held_keys.rs` run real processes. They fail without the fix.
 
 **Cost.** Each purge takes one more checkpoint, and reads its segments' indexes. If jobs or actions are unfinished, it also reads the entities of the types that they name, without large values.
 The state cannot show that an entity never existed. So a job that calls such a key counts as a holder, and so does an action without continuations that such an entity has started.
 
-**Limits.** While its entity exists, what a job or an action was given is the application's copy, as a timer's arguments are. That includes the bound from which a job reads on. Of a key that is too long for a map, a lane keeps only a hash once the key has its timer, so that timer is not found.
+**Limits.** A job that an `undo` has started before the purge looks like that of an entity without state, and is not found. While its entity exists, what a job or an action was given is the application's copy, as a timer's arguments are. That includes the bound from which a job reads on. Of a key that is too long for a map, a lane keeps only a hash once the key has its timer, so that timer is not found.

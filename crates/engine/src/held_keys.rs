@@ -2,8 +2,10 @@
 //!
 //! Their records are live state, which must stay until they end. So a purge can only wait for them, or name them.
 //!
-//! An entity that awaits a continuation has that ID until it is deleted, which settles the question. Of any
-//! other, the state shows only that it does not exist. That counts as deleted.
+//! An entity that awaits a continuation has that ID until it is deleted, which proves a deletion. Otherwise the
+//! state shows only that an entity does not exist. That counts too, except for the entity that has started a job.
+//!
+//! An `undo` runs on a deleted entity, and can start more work. So a proven deletion is remembered for later checkpoints.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -33,7 +35,13 @@ impl fmt::Display for Holder {
 
 struct Hold {
     by: Holder,
-    is_awaited: bool,
+    /// Its entity should await it, and has not been seen to.
+    is_missed: bool,
+}
+
+struct First {
+    holders: BTreeSet<Holder>,
+    deleted: BTreeSet<(TypeTag, String)>,
 }
 
 /// Give it one checkpoint's [holders](Self::holders), and then that checkpoint's [entities](Self::entities).
@@ -41,6 +49,8 @@ struct Hold {
 pub struct HeldKeys {
     holds: BTreeMap<TypeTag, BTreeMap<String, Vec<Hold>>>,
     stuck: BTreeSet<Holder>,
+    /// What the first checkpoint has shown. Any other holders are of later deletions.
+    first: Option<First>,
 }
 
 impl HeldKeys {
@@ -69,22 +79,40 @@ impl HeldKeys {
         for (key, row) in partition.rows() {
             let holds = self.holds.get_mut(&key.tag()).and_then(|it| it.get_mut(key.name()));
             let Some(holds) = holds else { continue };
+            let name = (key.tag(), key.name().to_owned());
+            let is_deleted = self.first.as_ref().is_some_and(|it| it.deleted.contains(&name));
             let awaited = BTreeSet::from_iter(row.entries(AWAITED).map(|(id, _)| id));
-            holds.retain(|Hold { by: Holder::Job(id) | Holder::Action(id), is_awaited }| {
-                *is_awaited && !awaited.contains(id.as_bytes())
+            holds.retain_mut(|Hold { by, is_missed }| {
+                let (Holder::Job(id) | Holder::Action(id)) = &*by;
+                let is_awaited = awaited.contains(id.as_bytes());
+                *is_missed &= !is_awaited;
+                *is_missed
+                    || !(row.exists() || is_awaited && matches!(by, Holder::Job(_)) && !is_deleted)
             });
         }
     }
 
-    /// Those that hold the keys that are left, and whether each is stuck.
-    pub fn left(self) -> BTreeMap<Holder, bool> {
-        let holds = self.holds.into_values().flat_map(BTreeMap::into_values).flatten();
-        holds.map(|Hold { by, .. }| (by.clone(), self.stuck.contains(&by))).collect()
+    /// Those that hold the keys that are left, and whether each is stuck. It can then take a later checkpoint.
+    pub fn take_left(&mut self) -> BTreeMap<Holder, bool> {
+        let (holds, stuck) = (std::mem::take(&mut self.holds), std::mem::take(&mut self.stuck));
+        let all = || {
+            let keys = holds.iter().flat_map(|(tag, keys)| keys.iter().map(move |it| (*tag, it)));
+            keys.flat_map(|(tag, (key, holds))| {
+                holds.iter().map(move |it| ((tag, key.clone()), it))
+            })
+        };
+        let first = self.first.get_or_insert_with(|| First {
+            holders: all().map(|(_, hold)| hold.by.clone()).collect(),
+            deleted: all().filter(|(_, hold)| hold.is_missed).map(|(key, _)| key).collect(),
+        });
+        let left =
+            all().filter(|(key, it)| first.holders.contains(&it.by) || first.deleted.contains(key));
+        left.map(|(_, hold)| (hold.by.clone(), stuck.contains(&hold.by))).collect()
     }
 
     fn hold(&mut self, entity: &str, key: &str, by: &Holder, is_awaited: bool) {
         let holds = self.holds.entry(Catalog::tag(entity)).or_default().entry(key.into());
-        holds.or_default().push(Hold { by: by.clone(), is_awaited });
+        holds.or_default().push(Hold { by: by.clone(), is_missed: is_awaited });
     }
 
     /// Takes a job's own entity, or one of its lanes.

@@ -16,7 +16,8 @@ const MAX_NAMED: usize = 20;
 
 /// Fails, and names those that are left, if one is stuck or if they take too long.
 pub(crate) async fn await_release(cluster: &Cluster, snapshots: &Snapshots) -> anyhow::Result<()> {
-    let (began, mut left) = (Instant::now(), holders(cluster, snapshots).await?);
+    let (began, held) = (Instant::now(), &mut HeldKeys::default());
+    let mut left = holders(cluster, snapshots, held).await?;
     while !left.is_empty() {
         if left.values().any(|is_stuck| *is_stuck) || began.elapsed() > TUNING.remote.holder_wait {
             let mut names = Vec::from_iter(left.keys().take(MAX_NAMED).map(Holder::to_string));
@@ -31,9 +32,7 @@ pub(crate) async fn await_release(cluster: &Cluster, snapshots: &Snapshots) -> a
         }
         eprintln!("Waiting for {} jobs or actions that hold deleted keys.", left.len());
         sleep(TUNING.remote.progress_interval).await;
-        // Any others are of later deletions.
-        let now = holders(cluster, snapshots).await?.into_iter();
-        left = now.filter(|(holder, _)| left.contains_key(holder)).collect();
+        left = holders(cluster, snapshots, held).await?;
     }
     Ok(())
 }
@@ -41,23 +40,28 @@ pub(crate) async fn await_release(cluster: &Cluster, snapshots: &Snapshots) -> a
 async fn holders(
     cluster: &Cluster,
     snapshots: &Snapshots,
+    held: &mut HeldKeys,
 ) -> anyhow::Result<BTreeMap<Holder, bool>> {
     let Pinned { checkpoint, lease, .. } = cluster.pin_checkpoint().await?;
-    let held = read(snapshots, &checkpoint).await;
+    let read = read(snapshots, &checkpoint, held).await;
     lease.release().await;
-    Ok(held.context("cannot tell that no job or action holds a deleted key")?.left())
+    read.context("cannot tell that no job or action holds a deleted key")?;
+    Ok(held.take_left())
 }
 
-async fn read(snapshots: &Snapshots, checkpoint: &Checkpoint) -> anyhow::Result<HeldKeys> {
-    let (reader, mut held) =
-        (with_retries(|| snapshots.reader(checkpoint)).await?, HeldKeys::default());
+async fn read(
+    snapshots: &Snapshots,
+    checkpoint: &Checkpoint,
+    held: &mut HeldKeys,
+) -> anyhow::Result<()> {
+    let reader = with_retries(|| snapshots.reader(checkpoint)).await?;
     for selection in HeldKeys::holders() {
         scan(&reader, &selection, |partition| held.add(partition)).await?;
     }
     for selection in held.entities() {
         scan(&reader, &selection, |partition| held.clear(partition)).await?;
     }
-    Ok(held)
+    Ok(())
 }
 
 async fn scan(

@@ -53,6 +53,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         }
         let swept = crate::indexes::await_stale(cluster, &snapshots).await;
         let released = crate::held_keys::await_release(cluster, &snapshots).await;
+        let released = released.inspect_err(|error| eprintln!("The purge goes on, but {error:#}."));
         let (mut checkpoint, mut lease) = cluster.fresh_checkpoint().await?;
         // The rest of the purge may mend a damaged object that has stopped this.
         let mut erased = Ok(());

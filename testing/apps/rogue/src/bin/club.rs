@@ -50,6 +50,19 @@ impl Member {
         self.start(greet());
     }
 
+    /// If the member leaves meanwhile, the `undo` starts work that gets stuck.
+    pub fn enrol(&mut self) {
+        self.start(greet().then(Self::enrolled).undo(Self::unenrol));
+    }
+
+    #[internal]
+    pub fn enrolled(&mut self) {}
+
+    #[internal]
+    pub fn unenrol(&mut self) {
+        self.invite();
+    }
+
     pub fn scribble(&mut self, bytes: usize) {
         self.diary = format!("{:10}", self.visit()).repeat(bytes / 10);
     }

@@ -1,9 +1,12 @@
 //! A purge cannot erase the key of a deleted entity from unfinished work, so it must not succeed.
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
 use serde_json::{Value, json};
 
 use crate::club::{self, command, join, line, run};
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, Started, eventually};
 
 fn call(rig: &Rig, key: &str, function: &str) {
     let reply = rig.client.insist(&[line(&format!("{function} {key}"), key, function, json!({}))]);
@@ -53,4 +56,21 @@ fn a_purge_names_a_job_and_an_action_only_once_their_entity_is_deleted() {
         refusal.contains(&job) && refusal.contains(action["id"].as_str().unwrap()),
         "{refusal}"
     );
+}
+
+#[test]
+fn a_purge_sees_the_work_that_an_undo_starts_while_it_waits() {
+    let rig = club::start(&[]);
+    call(&rig, "ada", "enrol");
+    call(&rig, "ada", "leave");
+    let club = || Command::new(env!("CARGO_BIN_EXE_club"));
+    let mut purge =
+        Started::by(club().args(["purge", "--dir"]).arg(rig.path("")).stderr(Stdio::piped()));
+    let mut lines = BufReader::new(purge.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("hold deleted keys")));
+    let _runner =
+        Started::by(club().args(["runner", "--gateways", &rig.cluster.manifest().gateways[0]]));
+    // The rest of the purge would wait two minutes for the runner's replies to expire.
+    let verdict = lines.find(|line| !line.contains("hold deleted keys")).unwrap();
+    assert!(verdict.contains("still in the job"), "{verdict}");
 }
