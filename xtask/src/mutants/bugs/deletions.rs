@@ -40,7 +40,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a purge ends before the replaced objects are deleted",
-        edits: &[("snapshot/src/purge.rs", "!used.contains(name)", "used.is_empty()")],
+        edits: &[("snapshot/src/purge.rs", "!used.contains(original_of(name))", "used.is_empty()")],
     },
     Mutant {
         bug: "clean-up ignores pins",
