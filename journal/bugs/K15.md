@@ -12,6 +12,8 @@ Some casts drop bits on purpose. So an operand is left alone if it is made of bi
 
 A review found that any name with `finish` in it counted as a hash's, and that a closure over random numbers did not count. Names must now match whole, and closures and loops are followed.
 
+The rule has since become [stricter](W104.md).
+
 | option | |
 |---|---|
 | Refuse narrowing casts when compiling | Not built. Nearly every program has a correct one, such as `list.len() as u32` |

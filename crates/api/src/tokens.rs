@@ -72,6 +72,25 @@ pub fn has_some_null(value: &impl Serialize) -> bool {
     has_it
 }
 
+/// Whether a type of this name is a map that keeps the order in which it was filled.
+pub fn is_ordered_map(type_name: &str) -> bool {
+    type_name.split('<').next().is_some_and(|path| path.ends_with("::IndexMap"))
+}
+
+/// The keys of each such map in it, in their order. The maps are sorted, since a hash map may hold them.
+pub fn ordered_keys(value: &(impl Serialize + ?Sized)) -> Vec<String> {
+    let (mut all, mut follow) = (Vec::new(), false);
+    let take = |token: Token| match token {
+        Token::Text(keys) if std::mem::take(&mut follow) => all.push(keys.to_owned()),
+        _ => follow = matches!(token, Token::Wrapper(ORDERED_KEYS)),
+    };
+    value.serialize(&mut Tokens(take, Mode::OrderedKeys)).ok();
+    all.sort_unstable();
+    all
+}
+
+const ORDERED_KEYS: Name = "$ordered keys";
+
 /// What takes the tokens, and which ones.
 struct Tokens<F>(F, Mode);
 
@@ -79,6 +98,8 @@ struct Tokens<F>(F, Mode);
 enum Mode {
     Stored,
     Json,
+    /// As JSON, but each ordered map ends with a text of its keys, wrapped in [`ORDERED_KEYS`].
+    OrderedKeys,
 }
 
 /// The contents of a compound, after which so many compounds end.
@@ -138,7 +159,24 @@ impl<'a, F: FnMut(Token)> Serializer for &'a mut Tokens<F> {
     type SerializeStructVariant = Inside<'a, F>;
 
     fn is_human_readable(&self) -> bool {
-        self.1 == Mode::Json
+        self.1 != Mode::Stored
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        map: I,
+    ) -> Walked {
+        let is_listed = self.1 == Mode::OrderedKeys && is_ordered_map(std::any::type_name::<I>());
+        let (mut inside, mut keys) = (self.begin([Compound::Map]), Vec::new());
+        for (key, value) in map {
+            keys.extend(is_listed.then(|| serde_json::to_string(&key).unwrap_or_default()));
+            inside.part(&key)?;
+            inside.part(&value)?;
+        }
+        if is_listed {
+            inside.0.serialize_newtype_struct(ORDERED_KEYS, &keys.join(","))?;
+        }
+        inside.close()
     }
 
     scalars! {

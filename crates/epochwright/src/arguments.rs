@@ -7,6 +7,7 @@
 use std::borrow::Borrow;
 
 use epochwright_api::canonical::Canonicalizer;
+use epochwright_api::tokens::ordered_keys;
 use epochwright_engine::Stop;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,7 @@ pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Bo
 #[cold]
 fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
     value: &T,
+    proof: Proof,
     is_same: fn(&T, &T) -> bool,
     json: &[u8],
 ) -> bool {
@@ -64,10 +66,14 @@ fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T
     }
     let mut canonical = String::new();
     let object = format!(r#"{{"it":{}}}"#, String::from_utf8_lossy(json));
-    // That form also spells numbers in its own way, which leaves them equal.
+    // That form also spells numbers in its own way, which leaves them equal. Only a declaration
+    // shows a map that is flattened.
     Canonicalizer::default().write(&object, &mut canonical).is_ok()
         && serde_json::from_str(&canonical).is_ok_and(|Object::<Read> { it }| {
-            !is_same(value, it.borrow()) && digest_of_order(value) != digest_of_order(it.borrow())
+            proof.has_ordered_maps
+                && !is_same(value, it.borrow())
+                && digest_of_order(value) != digest_of_order(it.borrow())
+                || ordered_keys(value) != ordered_keys(it.borrow())
         })
 }
 
@@ -102,9 +108,10 @@ impl Arguments {
     ) {
         let proof = self.proof;
         let json = self.write(label, &value);
-        if proof.has_ordered_maps
+        if (proof.has_ordered_maps || !proof.is_fully_declared)
             && Frame::if_running(|_| ()).is_none()
-            && is_sorted_by_gateway::<T, Read>(value, is_same, json)
+            && (proof.has_ordered_maps || !ordered_keys(value).is_empty())
+            && is_sorted_by_gateway::<T, Read>(value, proof, is_same, json)
         {
             self.change = Some(format!(
                 "a gateway would sort the keys of the argument {label} pass a list of pairs instead"

@@ -383,6 +383,19 @@ fn long_keys_are_in_order_across_pages() {
 }
 
 #[test]
+fn a_bound_with_many_nuls_is_right_or_refused() {
+    let answered = (940..=960).filter(|nuls| {
+        let (kit, key) = (orders(&[]), |end: &str| "\0".repeat(*nuls) + end);
+        let keys = ["a", "d", "d\0", "dd", "e"].map(key);
+        keys.iter().for_each(|key| kit.entity::<Order>("x").add_seat_to(key).unwrap());
+        let query = || kit.index(Order::BY_SEATS).prefix(1).starts_with(&key("d")).ascending(9);
+        let page = std::panic::catch_unwind(std::panic::AssertUnwindSafe(query));
+        page.is_ok_and(|it| it.map(|page| assert!(page.keys() == keys[1..4], "{nuls}")).is_ok())
+    });
+    assert_eq!(answered.max(), Some(948));
+}
+
+#[test]
 fn a_job_calls_entities_with_long_keys() {
     let (kit, keys) = orders_with_long_keys();
     kit.entity::<Order>("x").pay_all("").unwrap();

@@ -133,6 +133,9 @@ fn no_topic_gets_the_json_of_another_value() {
 async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
     use indexmap::IndexMap;
 
+    #[derive(serde::Serialize, serde::Deserialize, PartialEq)]
+    pub struct Queues(std::collections::HashMap<char, IndexMap<u32, serde_json::Value>>);
+
     #[entity]
     pub struct Show;
 
@@ -140,6 +143,10 @@ async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
     impl Show {
         pub fn first(&self, queue: IndexMap<u32, serde_json::Value>) -> Option<u32> {
             queue.keys().next().copied()
+        }
+
+        pub fn count(&self, queues: Queues) -> usize {
+            queues.0.len()
         }
 
         pub fn ask(&self) -> Result<Option<u32>> {
@@ -150,6 +157,7 @@ async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
     fn queue(fans: [u32; 2]) -> IndexMap<u32, serde_json::Value> {
         fans.map(|fan| (fan, json!(1.0))).into()
     }
+    let queues = |fans| Queues(('a'..='z').map(|gate| (gate, queue(fans))).collect());
     let client = Client::new(["http://127.0.0.1:1"]).unwrap();
     for fans in [[2, 1], [9, 10]] {
         let sent = client.entity::<Show>("a").first(queue(fans)).await;
@@ -157,5 +165,8 @@ async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
     }
     let kit = Kit::new(application!(Show));
     assert_eq!(kit.entity::<Show>("a").first(queue([1, 2])), Ok(Some(1)));
+    assert_eq!(kit.entity::<Show>("a").count(queues([1, 2])), Ok(26));
+    let count = || kit.entity::<Show>("a").count(queues([2, 1]));
+    assert!(!matches!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(count)), Ok(Ok(_))));
     assert_eq!(kit.entity::<Show>("a").ask(), Ok(Some(2)));
 }

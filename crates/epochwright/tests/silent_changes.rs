@@ -138,6 +138,46 @@ impl Till {
         };
     }
 
+    pub fn add_near_bits(&mut self, way: u8, amount: i64) {
+        macro_rules! paid {
+            ($cents:expr) => {
+                $cents
+            };
+        }
+        let (quota, half) = (1 << 2, 8 >> 1);
+        let bonus = self.random().rem_euclid(2) as i64;
+        let mut reused = self.random() as i64;
+        self.seed = reused as u64;
+        reused = amount;
+        self.total = match way {
+            0 => (amount * (1 << 20)) as u64,
+            1 => (amount << 20) as u64,
+            2 => (quota + amount) as u64,
+            3 => (half + amount) as u64,
+            4 => (amount + bonus) as u64,
+            5 => (amount + (self.random() & 1) as i64) as u64,
+            6 => [self.random()].iter().map(|_| amount).sum::<i64>() as u64,
+            7 => reused as u64,
+            8 => matches!(amount as u64, 5..).into(),
+            9 => matches!(way, 9 if amount as u64 > 0).into(),
+            10 => paid!([amount].iter().fold(0, |sum, it| sum + *it as u64)),
+            11 => {
+                [self.random()].into_iter().for_each(|amount| self.seed = (amount as u8).into());
+                amount as u64
+            }
+            12 => {
+                let drawn = self.random();
+                match Some(amount).filter(|_| drawn > 0) {
+                    Some(drawn) => drawn as u64,
+                    None => drawn,
+                }
+            }
+            _ => amount as u64,
+        };
+        let amount = self.random();
+        self.seed = (amount as u8).into();
+    }
+
     fn finish_order(&mut self, total: u64) {
         self.total = total;
     }
@@ -164,6 +204,10 @@ impl Till {
         self.seed = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let _ = (self.random() as usize % 6, random as u8, self.seed as i8, [0; SLOTS as usize]);
         let _: Vec<_> = (0..4).map(|_| self.random()).map(|it| it as u8).collect();
+        self.total = number;
+        while self.total as u8 > 0 {
+            self.total >>= 8;
+        }
         let inverse = !number;
         assert_eq!(inverse as u8, !number as u8);
         let mut sum = number;
@@ -262,6 +306,13 @@ fn a_condition_does_not_turn_off_the_check_of_a_cast() {
         let add = |amount| kit.entity::<Till>("a").add_if(way, amount, false).is_ok();
         assert_eq!([5, -5].map(add), [true, false], "{way}");
     }
+}
+
+#[test]
+fn bits_nearby_do_not_turn_off_the_check_of_a_cast() {
+    let kit = Kit::new(application!(Till));
+    let add = |way, amount| kit.entity::<Till>("a").add_near_bits(way, amount).is_ok();
+    assert_eq!(Vec::from_iter((0..14).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
 }
 
 #[test]

@@ -1,65 +1,65 @@
 //! Makes `as` abort the transaction if an integer does not fit its new type. No setting of the compiler does.
 //!
 //! Some casts drop bits on purpose. So one is left as it is if its operand is [made of bits](Casts::is_bits).
+//! In doubt a cast is checked, since an abort is noticed and a wrapped amount is not.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use proc_macro2::{Group, Ident, Spacing, Span, TokenStream, TokenTree};
 use quote::ToTokens;
+use syn::parse::Parser;
+use syn::punctuated::Punctuated;
 use syn::visit_mut::{self, VisitMut};
 use syn::{BinOp, Expr, ExprCast, Pat, Type};
 
-/// The macros whose arguments are known to be expressions, between commas, colons and semicolons.
-const MACROS: [&str; 8] =
-    ["assert", "assert_eq", "assert_ne", "format", "json", "vec", "write", "writeln"];
+/// The macros that do not evaluate their arguments.
+const QUOTING: [&str; 3] = ["stringify", "quote", "parse_quote"];
 /// A function gives bits if it has one of these names, if its name begins with one of the next, or if it has
 /// one of the last as a word. So does a variable or a field whose name ends with such a word.
 const SOURCES: [&str; 3] = ["finish", "to_bits", "as_ptr"];
 const SOURCE_PREFIXES: [&str; 5] = ["wrapping_", "rotate_", "from_le_", "from_be_", "from_ne_"];
 const SOURCE_WORDS: [&str; 3] = ["random", "hash", "digest"];
-/// A method with one of these words in its name gives what its closure returns. One of the next gives a count.
+/// A method with one of these words in its name gives what its closure returns.
 const MAPPINGS: [&str; 7] = ["with", "map", "fold", "reduce", "scan", "then", "else"];
-const COUNTS: [&str; 3] = ["count", "len", "position"];
+/// A method whose name begins with one of these words gives its receiver's bits.
+const KEEPING: &str = "as clone cloned collect copied expect filter finalize first get into iter \
+    last next ok rev reverse skip swap take to unwrap";
 
 pub(crate) fn check(body: &mut syn::Block) {
-    let mut casts = Casts::default();
-    casts.visit_block_mut(body);
-    Casts { rewrites: true, ..casts }.visit_block_mut(body);
+    Casts { rewrites: true, ..Casts::default() }.visit_block_mut(body);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Content {
+    Number,
+    Bits,
+    /// The result of a `!`.
+    Inverted,
 }
 
 #[derive(Default)]
 struct Casts {
-    /// The variables and fields to which the method gives bits, as it writes them.
-    bits: BTreeSet<String>,
-    /// The variables that are given a `!`.
-    inverted: BTreeSet<String>,
-    /// A first pass only finds those, since a loop may shift a variable after it has cast it.
+    /// What each variable in scope was last given. A later one shadows an earlier.
+    names: Vec<(String, Content)>,
+    /// The same for parameters and fields.
+    others: BTreeMap<String, Content>,
     rewrites: bool,
 }
 
 impl Casts {
-    /// Whether it is random, a hash, or the result of a shift, of `^` or of wrapping arithmetic.
+    /// Whether it is random, a hash, or the result of a bitwise operator or of wrapping arithmetic.
     fn is_bits(&self, expression: &Expr) -> bool {
         match expression {
-            _ if is_condition(expression) => false,
-            Expr::Binary(it) => match it.op {
-                BinOp::Shl(_)
-                | BinOp::Shr(_)
-                | BinOp::BitXor(_)
-                | BinOp::BitAnd(_)
-                | BinOp::BitOr(_) => true,
-                BinOp::Rem(_) => false,
-                _ => {
-                    [&it.left, &it.right].iter().any(|it| self.is_bits(it) || self.is_inverted(it))
-                }
-            },
+            _ if is_condition(expression) || is_constant(expression) => false,
+            Expr::Binary(it) => self.gives_bits(&it.left, it.op, &it.right),
             Expr::MethodCall(it) => {
                 let gives_bits =
                     |it: &Expr| matches!(it, Expr::Closure(it) if self.is_bits(&it.body));
                 let name = it.method.to_string();
                 let maps = name.split('_').any(|word| MAPPINGS.contains(&word));
+                let keeps = KEEPING.split(' ').any(|word| name.split('_').next() == Some(word));
                 is_source(&it.method)
-                    || self.is_bits(&it.receiver) && !COUNTS.contains(&&*name)
+                    || keeps && self.is_bits(&it.receiver)
                     || ["or", "unwrap_or", "map_or"].contains(&&*name)
                         && it.args.first().is_some_and(|it| self.is_bits(it))
                     || maps && it.args.iter().any(gives_bits)
@@ -79,7 +79,7 @@ impl Casts {
             }
             Expr::Path(_) | Expr::Field(_) => {
                 let name = expression.to_token_stream().to_string();
-                self.bits.contains(&name)
+                self.last_given(expression) == Content::Bits
                     || name
                         .rsplit([' ', '_', '.'])
                         .next()
@@ -93,6 +93,49 @@ impl Casts {
         }
     }
 
+    /// Arithmetic with any other number may give an amount, and `<<` multiplies.
+    fn gives_bits(&self, left: &Expr, operator: BinOp, right: &Expr) -> bool {
+        use BinOp::*;
+        let has_bits = |it| self.content(it) != Content::Number;
+        match operator {
+            Shr(_) | BitXor(_) | BitAnd(_) | BitOr(_) => true,
+            ShrAssign(_) | BitXorAssign(_) | BitAndAssign(_) | BitOrAssign(_) => true,
+            Shl(_) | ShlAssign(_) | Div(_) | DivAssign(_) => has_bits(left),
+            Add(_) | AddAssign(_) | Mul(_) | MulAssign(_) => match [left, right].map(has_bits) {
+                [true, has_right] => has_right || is_constant(right),
+                [false, has_right] => has_right && is_constant(left),
+            },
+            _ => false,
+        }
+    }
+
+    fn content(&self, expression: &Expr) -> Content {
+        match self.is_bits(expression) {
+            true => Content::Bits,
+            false if self.is_inverted(expression) => Content::Inverted,
+            false => Content::Number,
+        }
+    }
+
+    fn last_given(&self, place: &Expr) -> Content {
+        let name = place.to_token_stream().to_string();
+        let variable = self.names.iter().rfind(|it| it.0 == name).map(|it| &it.1);
+        *variable.or(self.others.get(&name)).unwrap_or(&Content::Number)
+    }
+
+    fn give(&mut self, name: String, content: Content) {
+        match self.names.iter_mut().rfind(|it| it.0 == name) {
+            Some(known) => known.1 = content,
+            None => _ = self.others.insert(name, content),
+        }
+    }
+
+    fn in_scope(&mut self, visit: impl FnOnce(&mut Self)) {
+        let outer = self.names.len();
+        visit(self);
+        self.names.truncate(outer);
+    }
+
     fn ends_in_bits(&self, block: &syn::Block) -> bool {
         matches!(block.stmts.last(), Some(syn::Stmt::Expr(last, None)) if self.is_bits(last))
     }
@@ -101,37 +144,39 @@ impl Casts {
     fn is_inverted(&self, expression: &Expr) -> bool {
         match expression {
             Expr::Paren(it) => self.is_inverted(&it.expr),
-            Expr::Path(_) | Expr::Field(_) => {
-                self.inverted.contains(&expression.to_token_stream().to_string())
-            }
+            Expr::Path(_) | Expr::Field(_) => self.last_given(expression) == Content::Inverted,
             Expr::Unary(it) => matches!(it.op, syn::UnOp::Not(_)),
             _ => false,
         }
     }
 
-    fn bind(&mut self, pattern: &Pat, value: &Expr) {
+    /// What the pattern's variables get, as far as that can be seen.
+    fn parts(&self, pattern: &Pat, value: &Expr) -> Vec<(String, Content)> {
         match (pattern, value) {
-            (Pat::Ident(it), _) if self.is_bits(value) => {
-                _ = self.bits.insert(it.ident.to_string())
-            }
-            (Pat::Ident(it), _) if self.is_inverted(value) => {
-                _ = self.inverted.insert(it.ident.to_string())
-            }
-            (Pat::Ident(it), _) => _ = self.inverted.remove(&it.ident.to_string()),
-            (Pat::Reference(it), _) => self.bind(&it.pat, value),
-            (Pat::Type(it), _) => self.bind(&it.pat, value),
+            (Pat::Ident(it), _) => vec![(it.ident.to_string(), self.content(value))],
+            (Pat::Reference(it), _) => self.parts(&it.pat, value),
+            (Pat::Type(it), _) => self.parts(&it.pat, value),
             (Pat::Tuple(patterns), Expr::Tuple(values)) => {
-                patterns
-                    .elems
-                    .iter()
-                    .zip(&values.elems)
-                    .for_each(|(it, value)| self.bind(it, value));
+                let pairs = patterns.elems.iter().zip(&values.elems);
+                pairs.flat_map(|(it, value)| self.parts(it, value)).collect()
             }
-            _ => {}
+            _ => Vec::new(),
         }
     }
 
+    fn bind(&mut self, pattern: &mut Pat, value: &Expr) {
+        let parts = self.parts(pattern, value);
+        self.visit_pat_mut(pattern);
+        self.names.extend(parts);
+    }
+
+    /// Looks for expressions between commas, colons, semicolons and the `if` of a guard.
     fn in_arguments(&mut self, arguments: TokenStream) -> TokenStream {
+        let list = Punctuated::<Expr, syn::Token![,]>::parse_terminated;
+        if let Ok(mut all) = list.parse2(arguments.clone()) {
+            all.iter_mut().for_each(|it| self.visit_expr_mut(it));
+            return all.into_token_stream();
+        }
         let (mut all, mut argument, mut is_joined) = (TokenStream::new(), Vec::new(), false);
         for token in arguments {
             let punct = if let TokenTree::Punct(it) = &token { Some(it) } else { None };
@@ -148,14 +193,19 @@ impl Casts {
         all
     }
 
-    fn in_argument(&mut self, tokens: Vec<TokenTree>) -> TokenStream {
-        let tokens = TokenStream::from_iter(tokens);
+    fn in_argument(&mut self, mut parts: Vec<TokenTree>) -> TokenStream {
+        let guard = parts.iter().position(|it| matches!(it, TokenTree::Ident(it) if it == "if"));
+        let tokens = TokenStream::from_iter(parts.clone());
         if !crate::value::mentions(&tokens, "as") {
             return tokens;
         }
         if let Ok(mut expression) = syn::parse2(tokens.clone()) {
             self.visit_expr_mut(&mut expression);
             return expression.into_token_stream();
+        }
+        if let Some(at) = guard {
+            let condition = self.in_argument(parts.split_off(at + 1));
+            return parts.into_iter().chain(condition).collect();
         }
         TokenStream::from_iter(tokens.into_iter().map(|token| {
             let TokenTree::Group(group) = token else { return token };
@@ -188,6 +238,11 @@ fn is_condition(expression: &Expr) -> bool {
         Expr::Unary(it) => is_condition(&it.expr),
         _ => false,
     }
+}
+
+fn is_assignment(operator: BinOp) -> bool {
+    let text = operator.to_token_stream().to_string();
+    text.ends_with('=') && !["==", "!=", "<=", ">="].contains(&&*text)
 }
 
 /// Whether it takes its operands as bits, so that a negative one may become unsigned.
@@ -245,28 +300,26 @@ impl VisitMut for Casts {
             }
             _ => false,
         };
-        if let Expr::Assign(it) = &*expression
-            && self.is_inverted(&it.right)
-        {
-            self.inverted.insert(it.left.to_token_stream().to_string());
-        }
-        let mixed = match &*expression {
-            Expr::Assign(it) if self.is_bits(&it.right) => Some(&*it.left),
-            Expr::Binary(it)
-                if matches!(
-                    it.op,
-                    BinOp::BitXorAssign(_) | BinOp::ShlAssign(_) | BinOp::ShrAssign(_)
-                ) =>
-            {
-                Some(&*it.left)
-            }
+        let given = match &*expression {
+            Expr::Assign(it) => Some((&it.left, self.content(&it.right))),
+            Expr::Binary(it) if is_assignment(it.op) => Some((&it.left, self.content(expression))),
             _ => None,
         };
-        self.bits.extend(mixed.map(|it| it.to_token_stream().to_string()));
-        let rewrites = self.rewrites;
-        self.rewrites &= !mixes_bits(expression);
-        visit_mut::visit_expr_mut(self, expression);
+        let given = given.map(|(place, content)| (place.to_token_stream().to_string(), content));
+        let rewrites = std::mem::take(&mut self.rewrites);
+        // A loop may shift a variable after it has cast it.
+        if rewrites && matches!(expression, Expr::ForLoop(_) | Expr::Loop(_) | Expr::While(_)) {
+            self.in_scope(|casts| visit_mut::visit_expr_mut(casts, expression));
+        }
+        self.rewrites = rewrites && !mixes_bits(expression);
+        match expression {
+            Expr::Closure(_) | Expr::ForLoop(_) | Expr::If(_) | Expr::While(_) => {
+                self.in_scope(|casts| visit_mut::visit_expr_mut(casts, expression));
+            }
+            _ => visit_mut::visit_expr_mut(self, expression),
+        }
         self.rewrites = rewrites;
+        given.into_iter().for_each(|(name, content)| self.give(name, content));
         let (true, Expr::Cast(ExprCast { expr, as_token, ty, .. })) =
             (is_checked && self.rewrites, &*expression)
         else {
@@ -281,26 +334,46 @@ impl VisitMut for Casts {
 
     /// A closure of an iterator over bits gets bits, as a loop over one does.
     fn visit_expr_method_call_mut(&mut self, call: &mut syn::ExprMethodCall) {
-        for argument in &call.args {
-            if let Expr::Closure(closure) = argument {
-                closure.inputs.iter().for_each(|it| self.bind(it, &call.receiver));
-            }
+        self.visit_expr_mut(&mut call.receiver);
+        for argument in &mut call.args {
+            self.in_scope(|casts| match argument {
+                Expr::Closure(closure) => {
+                    closure.inputs.iter_mut().for_each(|it| casts.bind(it, &call.receiver));
+                    casts.visit_expr_mut(&mut closure.body);
+                }
+                other => casts.visit_expr_mut(other),
+            });
         }
-        visit_mut::visit_expr_method_call_mut(self, call);
     }
 
     fn visit_expr_for_loop_mut(&mut self, each: &mut syn::ExprForLoop) {
-        self.bind(&each.pat, &each.expr);
-        visit_mut::visit_expr_for_loop_mut(self, each);
+        self.visit_expr_mut(&mut each.expr);
+        self.bind(&mut each.pat, &each.expr);
+        self.visit_block_mut(&mut each.body);
     }
 
     fn visit_local_mut(&mut self, local: &mut syn::Local) {
-        local.init.iter().for_each(|init| self.bind(&local.pat, &init.expr));
-        visit_mut::visit_local_mut(self, local);
+        let Some(init) = &mut local.init else { return self.visit_pat_mut(&mut local.pat) };
+        self.visit_local_init_mut(init);
+        self.bind(&mut local.pat, &init.expr);
+    }
+
+    fn visit_pat_ident_mut(&mut self, pattern: &mut syn::PatIdent) {
+        self.names.push((pattern.ident.to_string(), Content::Number));
+        visit_mut::visit_pat_ident_mut(self, pattern);
+    }
+
+    fn visit_block_mut(&mut self, block: &mut syn::Block) {
+        self.in_scope(|casts| visit_mut::visit_block_mut(casts, block));
+    }
+
+    fn visit_arm_mut(&mut self, arm: &mut syn::Arm) {
+        self.in_scope(|casts| visit_mut::visit_arm_mut(casts, arm));
     }
 
     fn visit_macro_mut(&mut self, call: &mut syn::Macro) {
-        if call.path.segments.last().is_some_and(|it| MACROS.iter().any(|name| it.ident == name)) {
+        let name = &call.path.segments.last().expect("a macro has a name").ident;
+        if crate::value::mentions(&call.tokens, "as") && !QUOTING.iter().any(|it| name == it) {
             call.tokens = self.in_arguments(std::mem::take(&mut call.tokens));
         }
     }
@@ -310,7 +383,8 @@ impl VisitMut for Casts {
         if let syn::Item::Fn(function) = item
             && function.sig.constness.is_none()
         {
-            self.visit_block_mut(&mut function.block);
+            Self { rewrites: self.rewrites, ..Self::default() }
+                .visit_block_mut(&mut function.block);
         }
     }
 

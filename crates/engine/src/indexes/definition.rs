@@ -17,7 +17,7 @@ pub(super) const SHARDS: u8 = 64;
 const SPREAD: u8 = 8;
 
 /// An entry's key has so much of a longer entity key, and then a hash. Its value has the whole.
-const KEPT_KEY_BYTES: usize = 1900;
+pub(super) const KEPT_KEY_BYTES: usize = 1900;
 
 /// A hash of all that decides an index's entries. So a changed index is another index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use serde_bytes::ByteBuf;
 use serde_json::Value;
 
 use super::ValueKind::{Alias, Date, Text, Uuid};
-use super::definition::{Index, SHARDS, rank, split_long, stem_bounds};
+use super::definition::{Index, KEPT_KEY_BYTES, SHARDS, rank, split_long, stem_bounds};
 use super::functions::{Builtin, Indexes};
 use super::shard::ENTRIES;
 use super::values;
@@ -145,7 +145,12 @@ fn encode_text(value: &Value, out: &mut Vec<u8>) -> Result<(), String> {
     let text = value.as_str().filter(|text| text.len() <= 1 << 10);
     let text =
         text.ok_or("a key, or the text of `starts_with`, must be a string of at most 1 KiB")?;
+    let start = out.len();
     foundationdb_tuple::pack_into(&text, out);
+    // The rest would be compared with the hash that follows an entry's stem.
+    if out.len() - start > KEPT_KEY_BYTES {
+        return Err("a key, or the text of `starts_with`, has too many NULs for a bound".into());
+    }
     Ok(())
 }
 

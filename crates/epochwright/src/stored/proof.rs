@@ -3,6 +3,8 @@
 use std::any::{Any, TypeId};
 use std::collections::{BTreeMap, BTreeSet};
 
+use epochwright_api::tokens::is_ordered_map;
+
 use super::value::{Body, Kind, Names, Presence, Style, Tagging, Type};
 
 #[derive(Clone, Copy)]
@@ -61,7 +63,7 @@ impl Proof {
             proof.is_fully_declared &= !matches!(kind, Kind::Opaque);
             proof.passes = proof.passes && json_keeps_parts(&kind);
             proof.has_conversions |= matches!(kind, Kind::Converted(_));
-            proof.has_ordered_maps |= ty.name.contains("::IndexMap<");
+            proof.has_ordered_maps |= is_ordered_map(ty.name);
             proof.has_special_numbers |=
                 matches!(kind, Kind::Float { .. }) || ty.id == TypeId::of::<crate::Integer>();
             open.extend(parts(&kind).into_iter().filter(|it| seen.insert(it.id)));
