@@ -153,6 +153,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W94](W94.md) | A logical `!` turned off the check of a cast | fixed |
 | [W95](W95.md) | A Rust client's `IndexMap` arrived sorted by key | fixed |
 | [W98](W98.md) | A call that computes between its guesses was set aside | fixed |
+| [W102](W102.md) | An index's bound gave wrong pages for keys with many NULs | fixed |
+| [W104](W104.md) | Bits nearby turned off the check of a cast | fixed |
+| [W105](W105.md) | An `IndexMap` in a plain struct still arrived sorted | fixed |
 | [W96](W96.md) | `accept-loss` missed most partitions of a moved topic | fixed |
 | [W97](W97.md) | After one accepted loss, a loss of older events was silent | fixed |
 | [W99](W99.md) | A purge succeeded while a stuck job held a deleted key | fixed |
