@@ -10,5 +10,14 @@
 
 **Test.** `a_worker_that_dies_before_its_view_runs_was_not_killed_by_input`.
 
-**Still open.** Kills that each come within 2 s of a finished recovery still start screening: `testing/known-bugs/quick-kills-start-screening.py`. Input can end a worker with the same signal, as when it fills the memory,
-and other calls can commit between such deaths. Neither the worker nor a coordinator learns who sent the signal. So each kill that is excused is also one more worker that a bad request takes.
+## Kills with commits between them
+
+**Fix.** Bad input that waits in the log usually kills the next worker before anything commits. So a death after a cut with input now gets one of the four excuses that late deaths have. Under load, screening starts at the seventh quick kill instead of the third.
+
+**Test.** `four_quick_kills_with_commits_between_them_start_no_screening`. The scenario `screening` had used such a kill, and now has one more short view.
+
+**Cost.** A request that kills only after its cut, or a read that kills, can take four more workers before screening starts.
+
+**Still open.** Seven quick kills still start screening, as `testing/known-bugs/quick-kills-start-screening.py` shows. So do three with no commit between them.
+We tried to excuse every such death. Then 10 of 40 seeds of the simulator's `--poison` failed, where none of 200 does now. One request killed over 50 workers.
+Input can end a worker with the same signal as an operator does, as when it fills the memory, and other calls can commit between such deaths. Neither the worker nor a coordinator learns who sent the signal.

@@ -260,6 +260,7 @@ impl ControlLog {
         }
         let is_first = self.last_cut().is_none_or(|last| last.view != cut.view);
         self.metadata.quarantine.cut(cut.stamp.time, is_first || cut.checkpoint.is_some());
+        self.metadata.quarantine.streak.has_committed |= !cut.inputs.is_empty();
         self.metadata.topic_ends.add(&cut.events, &cut.topic_changes, cut.stamp.time);
         self.metadata.topics.take_cut(cut.stamp.time, &cut.topic_changes);
         self.topic_requests.retain(|_, change| self.metadata.topics.allows(change));

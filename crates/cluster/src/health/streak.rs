@@ -14,7 +14,7 @@ use crate::tuning::TUNING;
 pub(crate) struct Streak {
     #[serde(rename = "short_views")]
     recurrences: u8,
-    /// How many more were not counted, because they came late or ended all the workers of a machine.
+    /// How many more were not counted, because they came late or after commits, or ended all the workers of a machine.
     #[serde(skip_serializing_if = "is_default")]
     excused: u8,
     /// How many views a worker has reported as hung, modulo 256, and the last of them.
@@ -24,6 +24,9 @@ pub(crate) struct Streak {
     cuts: u32,
     first_cut: u64,
     pub(super) last_cut: u64,
+    /// One of those cuts had input. Bad input that waits in the log seldom lets that happen.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(crate) has_committed: bool,
     /// The outages in a row with no calm between them, and the time of the first cut since.
     #[serde(skip_serializing_if = "is_default")]
     outages: u8,
@@ -84,7 +87,9 @@ impl Streak {
 
     pub(super) fn fail(&mut self, loss: Loss) {
         let lost_machines = loss == Loss::Machines;
-        let is_late = !self.screens() && self.has_run_for(TUNING.quarantine.soon);
+        let is_late =
+            !self.screens() && (self.has_committed || self.has_run_for(TUNING.quarantine.soon));
+        self.has_committed = false;
         if self.is_calm() {
             self.forget_failures();
         } else if (lost_machines || is_late) && self.excused < TUNING.quarantine.max_excused {
@@ -169,4 +174,21 @@ fn one_hang_starts_screening_and_shortens_the_next_ones_until_a_calm() {
     }
     [30_000_000, 40_000_000].into_iter().for_each(|time| streak.cut(time));
     assert_eq!((streak.screens(), streak.hang_patience()), (false, 5));
+}
+
+#[cfg(test)]
+fn screens_after_kills(kills: u64) -> bool {
+    let mut streak = Streak::default();
+    streak.cut(0);
+    for kill in 0..kills {
+        streak.cut(20_000_000 + kill);
+        streak.has_committed = true;
+        streak.fail(Loss::Partial);
+    }
+    streak.screens()
+}
+
+#[test]
+fn a_few_quick_kills_with_commits_between_them_start_no_screening() {
+    assert_eq!([6, 7].map(screens_after_kills), [false, true]);
 }

@@ -153,6 +153,17 @@ fn workers_that_freeze_in_quick_succession_start_no_screening() {
 }
 
 #[test]
+fn four_quick_kills_with_commits_between_them_start_no_screening() {
+    let rig = Rig::start(5);
+    for left in [4, 3, 2, 1] {
+        signal(rig.process(&format!("worker-{left}")).pid, "SIGKILL");
+        rig.client.await_workers(left);
+        assert_eq!(rig.client.call(&format!("with-{left}"), "a", "add")["result"], 5 - left);
+    }
+    assert!(!logs(&rig).contains("input is screened"), "{}", logs(&rig));
+}
+
+#[test]
 fn other_calls_commit_beside_a_stream_of_poison_with_new_ids() {
     let mut rig = Rig::start(1);
     rig.cluster.stop().unwrap();
