@@ -14,7 +14,7 @@ At first a global counter so gave every call the same number, with only a warnin
 
 **Test.** `python/tests/test_module_state.py`, `test_global_counters.py`, and `test_each_call_has_its_own_default`.
 
-**Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A function that changes a global runs twice, and every run keeps a copy of what it reads. A watched row takes up to 1 KB more.
+**Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A function that changes a global runs twice, and every run keeps a copy of what it reads. `python/benches/purchase.py` took 47 to 48 µs with that, and 43 to 44 before, in three runs each on a busy machine. A watched row takes up to 1 KB more.
 
 **Limits.** The second run is of the same call. A change that matters only to another function, to other arguments or to the hundredth call is undone with a warning, and the test kit fails a test that counts on it.
 

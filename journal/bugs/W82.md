@@ -11,7 +11,8 @@ So loading also goes through all subclasses, and from then on `__build_class__` 
 
 No hook shows a class that a running function makes by calling `type`, behind such a base, and a metaclass would clash with `ABCMeta`. But the class is among the subclasses of `Abort` until garbage is collected.
 So those are searched before each collection in a function, and when it ends. A function that has made such a class aborts, and the message says how to make it instead.
+At first the search ran as a callee does, which takes cached properties out of their objects for a while. So a collection reordered an object's attributes.
 
-**Test.** `test_an_abort_cannot_be_caught` and the two tests after it, in `python/tests/test_direct_calls.py`.
+**Test.** `test_an_abort_cannot_be_caught` and the three tests after it, in `python/tests/test_direct_calls.py`.
 
 **Cost.** Each run walks the application's subclasses of `Abort`, if it has any. A function that makes such a class aborts even if it never raises one.

@@ -1,6 +1,7 @@
 //! Finds why a function that has returned must abort, such as an `Abort` that it has raised and caught.
 //! Raising one gives it a traceback.
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 
 use epochwright_engine::Stop;
@@ -10,8 +11,9 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyType, PyWeakrefReference};
 
-use crate::frame::{Frame, apart};
+use crate::frame::Frame;
 use crate::reachability::is_unreachable;
+use crate::recursion::with_full_limit;
 
 /// Those that were made outside functions, such as a module's constants. Any function may raise them.
 static SHARED: Mutex<Vec<Py<PyWeakrefReference>>> = Mutex::new(Vec::new());
@@ -61,6 +63,11 @@ impl ClassBuilder {
 /// What lists the direct subclasses of `Abort`, and what finds those whose instances were not noted.
 static CLASS_SEARCH: OnceLock<[Py<PyAny>; 2]> = OnceLock::new();
 
+thread_local! {
+    /// The name of such a class that the running function has made.
+    static HIDDEN: Cell<Option<String>> = const { Cell::new(None) };
+}
+
 #[pyfunction]
 pub(crate) fn watch_abort_classes(subclasses: Py<PyAny>, find_hidden: Py<PyAny>) {
     CLASS_SEARCH.get_or_init(|| [subclasses, find_hidden]);
@@ -69,13 +76,20 @@ pub(crate) fn watch_abort_classes(subclasses: Py<PyAny>, find_hidden: Py<PyAny>)
 /// No hook shows a class that is made by calling `type`, behind a base that hides its subclasses. Nobody can
 /// tell whether an instance was caught, so its maker aborts. Only a collection of garbage frees a class, so
 /// this runs before each, and when a function ends.
-pub(crate) fn refuse_hidden_aborts(py: Python<'_>) -> Option<Stop> {
+pub(crate) fn find_hidden_aborts(py: Python<'_>) -> Option<()> {
     let [subclasses, find_hidden] = CLASS_SEARCH.get()?;
-    subclasses.call0(py).ok()?.is_truthy(py).ok()?.then_some(())?;
-    let names: Vec<String> = apart(py, || find_hidden.call0(py).ok()?.extract(py).ok())?;
+    let names: Vec<String> = with_full_limit(py, || {
+        subclasses.call0(py).ok()?.is_truthy(py).ok()?.then_some(())?;
+        find_hidden.call0(py).ok()?.extract(py).ok()
+    })?;
+    names.into_iter().next().map(|name| HIDDEN.set(Some(name)))
+}
+
+pub(crate) fn refuse_hidden_aborts(py: Python<'_>) -> Option<Stop> {
+    find_hidden_aborts(py);
+    let name = HIDDEN.take()?;
     let advice = "make it with a `class` statement, or put `Abort` first among its bases";
-    let message =
-        format!("TypeError: nothing would notice a caught `{}`; {advice}", names.first()?);
+    let message = format!("TypeError: nothing would notice a caught `{name}`; {advice}");
     Some(Stop::abort("exception", message))
 }
 

@@ -355,7 +355,6 @@ impl Functions {
             changes: Default::default(),
             stop: None,
             aborts: Vec::new(),
-            hidden_abort: None,
             last_checks: Vec::new(),
             printed: Default::default(),
         };
@@ -367,7 +366,7 @@ impl Functions {
             })
         };
         let returned = isolated(py, || with_unraised_aborts(py, run));
-        let hidden = refuse_hidden_aborts(py).or(frame.hidden_abort.take());
+        let hidden = refuse_hidden_aborts(py);
         let returned = returned.and_then(|result| hidden.map_or(Ok(result), Err));
         frame.printed.flush(frame.scope);
         frame.stop.map_or(returned, Err).map_err(|mut stop| {

@@ -9,7 +9,7 @@ use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PyString, PyTuple};
 
-use crate::aborts::refuse_hidden_aborts;
+use crate::aborts::find_hidden_aborts;
 use crate::application::{Functions, is_stop};
 use crate::cache::OwnMemory;
 use crate::callers::Caller;
@@ -39,8 +39,6 @@ pub(crate) struct Frame<'a> {
     pub(crate) stop: Option<Stop>,
     /// The `Abort`s that were made while it ran. One that was raised counts even if it was caught.
     pub(crate) aborts: Vec<Py<PyAny>>,
-    /// What [`refuse_hidden_aborts`] has found while it ran.
-    pub(crate) hidden_abort: Option<Stop>,
     /// See [`check_at_end`](crate::aborts::check_at_end).
     pub(crate) last_checks: Vec<[Py<PyAny>; 2]>,
     pub(crate) printed: PartialLine,
@@ -120,12 +118,10 @@ pub(crate) fn note_collection(py: Python<'_>, phase: &str, _info: &Bound<'_, PyA
     if phase != "start" {
         drop(COLLECTING.try_with(RefCell::take));
     } else if is_running() {
-        if let Some(stop) = refuse_hidden_aborts(py) {
-            Frame::if_running(|frame| frame.hidden_abort = Some(stop));
-        }
         let outer = Restore(RUNNING.replace(Running::Nothing));
         // SAFETY: the collector calls this again when it stops, on the same thread and at the same depth.
         COLLECTING.set(Some((unsafe { NewContext::enter(py) }, OwnLimit::begin(1), outer)));
+        find_hidden_aborts(py);
     }
 }
 

@@ -3,6 +3,7 @@
 
 import enum
 import functools
+import gc
 from collections import Counter
 from dataclasses import make_dataclass
 from datetime import datetime
@@ -106,8 +107,23 @@ def test_nor_if_its_class_is_gone_by_the_end() -> None:
     purse = Kit(Purse).entity(Purse, "ada")
     caught = """self.catch('self._pay(%r)' % 'type("Made", (Quiet, Abort), {})()')"""
     with pytest.raises(Aborted, match="a caught `Made`"):
-        purse.run(f"{caught} or 0 * __import__('gc').collect()")
-    assert purse.run("0 * __import__('gc').collect()") == 0
+        purse.run(f"{caught} or 0 * gc.collect()")
+    assert purse.run("0 * gc.collect()") == 0
+
+
+class Basket:
+    @functools.cached_property
+    def total(self) -> int:
+        return 1
+
+    def names(self) -> list[str]:
+        self.tax = self.total
+        gc.collect()
+        return [*vars(self)]
+
+
+def test_the_search_for_such_classes_leaves_the_functions_objects_alone() -> None:
+    assert Kit(Purse).entity(Purse, "ada").run("Basket().names().index('tax')") == 1
 
 
 def test_what_raises_no_abort_commits():
