@@ -117,6 +117,19 @@ fn the_breaker_keeps_every_call_from_a_bad_callee_and_refuses_no_other_function(
 }
 
 #[test]
+fn a_deferred_call_is_sent_back_while_the_log_has_no_room_for_its_writes() {
+    let mut cluster = cluster();
+    let call = || input([("other", "a".to_owned())]);
+    let decisions =
+        vec![(cluster.engines[0].request_hash("a"), QuarantineDecision::IsolatedRetry(1))];
+    assert_eq!(cluster.run(&Input { decisions, ..call() })[0].deferred, 1);
+    let cool_down = CoolDown { sheds_writers: true, ..CoolDown::default() };
+    let reports = cluster.run(&Input { cool_down, ..input([]) });
+    assert_eq!((committed(&reports), reports[0].deferred), (0, 0));
+    assert_eq!(committed(&cluster.run(&call())), 1);
+}
+
+#[test]
 fn a_function_does_not_rest_because_its_worker_was_frozen() {
     // The clock leaps in each run of `gather`, but the monitor charges it nothing.
     let mut cluster = cluster();

@@ -9,7 +9,7 @@ use crate::Stream;
 pub enum Rank {
     Events,
     Input,
-    /// The cut and the outputs of an epoch that has started calls or timers. Such an epoch can be rolled
+    /// The cut and the outputs of an epoch that may have run calls or timers. Such an epoch can be rolled
     /// back, so its refusal is [final](crate::LogError::Refused).
     Work,
     /// A checkpoint may need it, so it is never refused.

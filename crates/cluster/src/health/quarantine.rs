@@ -408,6 +408,7 @@ impl QuarantineDecisions {
         let passed = by_time.max(epochs as f64 / TUNING.quarantine.cool_down_epochs as f64);
         let shed_exponent = (TUNING.quarantine.max_shed_exponent * (1.0 - passed)) as u32;
         CoolDown {
+            sheds_writers: false,
             held,
             safe_reach: BTreeMap::new(),
             unpredicted: self.unpredicted.clone(),

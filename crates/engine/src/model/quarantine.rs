@@ -29,6 +29,8 @@ pub struct CoolDown {
     pub unpredicted: BTreeSet<FunctionId>,
     /// Suspects are deferred, and get no isolated retry yet.
     pub postpones_retries: bool,
+    /// The log has no room for what calls and timers would write, so even the deferred ones are shed.
+    pub sheds_writers: bool,
     /// The functions whose calls the circuit breaker sheds. `None` stands for every function.
     pub shed_functions: Vec<Option<FunctionId>>,
     /// One such call in two to the power of this runs. The rest are shed, unless they are suspects.

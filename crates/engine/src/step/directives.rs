@@ -146,6 +146,7 @@ impl Directives {
                 Some(Exception::OutOfStack) => Directive::OutOfStack,
                 Some(Exception::Dropped) => Directive::Drop,
             },
+            None if self.cool_down.sheds_writers => Directive::Shed,
             None => match self.decisions.get(&request) {
                 None if self.cool_down.sheds(request, function) => Directive::Shed,
                 None => match self.cool_down.timers.as_ref().filter(|_| order.is_timer()) {

@@ -24,7 +24,7 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogSpace {
     Enough,
-    /// No call or timer starts. Calls in the log are sent back, since they can be trimmed only once taken.
+    /// No call or timer runs. Deferred calls are sent back, and so are those in the log, which can be trimmed only once taken.
     Short,
     /// Nor does any epoch, unless it takes or announces a checkpoint.
     Spent,

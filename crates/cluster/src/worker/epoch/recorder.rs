@@ -104,7 +104,7 @@ impl Recorder {
         writes: &Writes,
         status: &EpochStatus,
     ) {
-        let (last_total, is_work) = (status.output_bytes, status.starts_work);
+        let (last_total, is_work) = (status.output_bytes, status.may_write);
         let last = std::mem::replace(&mut self.last_bytes, writes.bytes() as u64);
         if writes.bytes() == 0 {
             return self.add_report(cx, epoch, None);

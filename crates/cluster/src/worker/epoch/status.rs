@@ -25,8 +25,8 @@ pub struct PeerSummary {
 pub(crate) struct EpochStatus {
     /// The shards that give this epoch input.
     pub(crate) shards: Vec<u16>,
-    /// Some worker lets this epoch start calls or timers.
-    pub(crate) starts_work: bool,
+    /// Some worker lets calls or timers run in this epoch, be they new or deferred.
+    pub(crate) may_write: bool,
     /// Each worker's clocks, from which [the epoch's time](crate::time) follows.
     pub(crate) clocks: Vec<Reading>,
     /// From worker 0.
@@ -91,7 +91,7 @@ impl Merge for PeerSummary {
         ours.clocks.extend(&theirs.clocks);
         ours.previous_time = ours.previous_time.or(theirs.previous_time);
         ours.call_time = ours.call_time.max(theirs.call_time);
-        ours.starts_work |= theirs.starts_work;
+        ours.may_write |= theirs.may_write;
         ours.is_late |= theirs.is_late;
         ours.checkpoint |= theirs.checkpoint;
         ours.hands_over |= theirs.hands_over;
