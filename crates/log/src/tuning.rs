@@ -79,6 +79,8 @@ pub(crate) struct ReplicaTuning {
     pub(crate) report_interval: Duration,
     /// A client that has reached only followers for this long asks one of them to take over.
     pub(crate) unreachable_leader: Duration,
+    /// A leader asks twice in that time whether a follower is wanted. One that is leaves after missing so many.
+    pub(crate) missed_questions: u64,
     /// How often a client connects to the leader anew, to notice one that only keeps old connections.
     pub(crate) watch_renewal: Duration,
     /// A follower that lacks no more entries than this counts as up to date.
@@ -214,6 +216,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         min_tenure: Duration::from_secs(5),
         report_interval: Duration::from_millis(250),
         unreachable_leader: Duration::from_secs(1),
+        missed_questions: 10,
         watch_renewal: Duration::from_secs(5),
         in_sync_entries: 2000,
         segment_bytes: 96 << 20,

@@ -12,6 +12,7 @@
 // hung-sync:   fdatasync waits.
 // bad-sectors: a topic's segment that is dropped from the page cache turns out to have lost its records.
 // refusing:    each new connection to this machine is closed. Its own connections work.
+// no-dialing:  this machine can open no connection. Those that it has work.
 // cut-off:     nothing can be sent.
 // no-clients:  something can be sent only to machines that have this library.
 //
@@ -171,6 +172,7 @@ int accept4(int listener, __SOCKADDR_ARG address, socklen_t *length, int flags) 
 #define OWN_SOURCE htonl(0x7f000003)
 
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
+    if (has("no-dialing")) return errno = ECONNREFUSED, -1;
     struct sockaddr_in source = {AF_INET, 0, {OWN_SOURCE}};
     bind(socket, &source, sizeof source);
     return syscall(SYS_connect, socket, address, length);

@@ -27,10 +27,20 @@ async fn a_leader_that_is_cut_off_from_all_or_only_from_clients_is_replaced() {
 /// As behind a firewall that lets connections out, and keeps those that exist.
 #[tokio::test]
 async fn a_leader_that_accepts_no_new_connection_is_replaced() {
+    the_leader_is_replaced_after(&["refusing"]).await;
+}
+
+/// As when its key has been revoked.
+#[tokio::test]
+async fn so_is_one_that_cannot_open_any_either() {
+    the_leader_is_replaced_after(&["no-dialing", "refusing"]).await;
+}
+
+async fn the_leader_is_replaced_after(faults: &[&str]) {
     let replicas = Replicas::start().await;
     let traffic = Traffic::start(&replicas.address()).await;
     let (log, [leader, ..]) = (replicas.client().await, replicas.await_health().await);
-    replicas.set(leader, "refusing", true);
+    faults.iter().for_each(|fault| replicas.set(leader, fault, true));
     let ask = async { while log.bounds(Stream::Control).await.is_err() {} };
     timeout(Duration::from_secs(30), ask).await.expect("an answer");
     traffic.check(&replicas.address()).await;

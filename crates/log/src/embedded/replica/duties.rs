@@ -8,8 +8,10 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
+use super::guard::Standing;
 use super::leader::{Leader, not_leading};
 use super::peers::PeerRequest;
+use super::seats::{REPLICAS, Seat};
 use super::{Raft, Replica};
 use crate::LogError;
 use crate::embedded::room::Room;
@@ -26,6 +28,7 @@ impl Replica {
                 self.keep_seat(),
                 self.follow_votes(raft),
                 self.heed_clients(),
+                self.leave_deaf_leader(),
                 self.stand_when_due(raft),
                 self.hand_over_when_unfit(raft),
                 self.watch_room(),
@@ -144,14 +147,46 @@ impl Replica {
     /// Makes way for a follower that clients want. The leader has to ask, since one that clients
     /// cannot connect to may accept no connection from its followers either.
     async fn heed_clients(&self) -> anyhow::Result<Infallible> {
+        let [one, other] = self.peers.others().map(|follower| self.heed_clients_of(follower));
+        tokio::select! { failed = one => failed, failed = other => failed }
+    }
+
+    async fn heed_clients_of(&self, follower: usize) -> anyhow::Result<Infallible> {
         let mut leader = self.leader.subscribe();
         loop {
             sleep(TUNING.replica.unreachable_leader / 2).await;
             leader.wait_for(Option::is_some).await?;
-            for follower in self.peers.others().into_iter().filter(|&it| self.is_in_sync(it)) {
-                if let Ok(true) = self.peers.ask(follower, &PeerRequest::IsWanted).await {
-                    let _ = self.make_way_for(follower).await;
-                }
+            if let Ok(true) = self.peers.ask(follower, &PeerRequest::IsWanted).await {
+                let _ = self.make_way_for(follower).await;
+            }
+        }
+    }
+
+    /// A leader that no longer asks can open no connection, as when its key is revoked, and so cannot hand
+    /// over either. A follower that clients want then closes the old ones, if it could go on with the third.
+    async fn leave_deaf_leader(&self) -> anyhow::Result<Infallible> {
+        let (mut followed, mut missed) = (None, 0);
+        loop {
+            sleep(TUNING.replica.unreachable_leader / 2).await;
+            let elected = *self.elected.borrow();
+            missed += 1;
+            if self.was_asked.swap(false, Ordering::SeqCst) || elected != followed {
+                (followed, missed) = (elected, 0);
+            }
+            let Some((_, leader)) = elected.filter(|it| it.1 != self.peers.own) else { continue };
+            let [one, other] = self.peers.others();
+            let third = if one == leader { other } else { one };
+            if missed >= TUNING.replica.missed_questions
+                && self.is_wanted()
+                && let Ok((standing, _)) = self
+                    .peers
+                    .ask::<(Standing, [Seat; REPLICAS])>(third, &PeerRequest::Standing)
+                    .await
+                && !standing.is_empty()
+            {
+                tracing::warn!(leader, "leaving a leader that can make no new connections");
+                self.peers.hang_up(leader);
+                missed = 0;
             }
         }
     }

@@ -26,7 +26,7 @@ use crate::tuning::TUNING;
 
 pub(super) const TOO_MANY_LOST: &str = "two replicas have lost their data or have another log's, and the third \
     may lack acknowledged records. Put a lost folder back. To go on with what the third has, stop all \
-    three, and copy its folder over the other two";
+    three, move everything out of the other two folders, and copy its files into both";
 
 impl Replica {
     /// Starts Raft, as soon as this replica may follow a leader.

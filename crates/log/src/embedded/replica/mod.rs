@@ -82,6 +82,8 @@ pub(super) struct Replica {
     leader: watch::Sender<Option<Arc<Leader>>>,
     /// When a client last asked this replica to take over.
     last_wanted: Mutex<Option<Instant>>,
+    /// Set whenever the leader asks about that.
+    was_asked: AtomicBool,
     erased_before: AtomicU64,
     /// The holder of its seat that the operator has told it to replace.
     replaces: Option<String>,
@@ -126,6 +128,7 @@ impl Replica {
             elected: watch::Sender::new(None),
             leader: watch::Sender::new(None),
             last_wanted: Mutex::new(None),
+            was_asked: AtomicBool::new(false),
             erased_before: AtomicU64::new(0),
             alarm: StaleCopyAlarm::open(&settings.dir)?.into(),
             replaces,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::{StreamExt, stream};
 use openraft::LogIdOptionExt;
@@ -53,7 +54,10 @@ impl Replica {
                     self.alarm.raise(None);
                     outgoing.send(&()).await?
                 }
-                PeerRequest::IsWanted => outgoing.send(&self.is_wanted()).await?,
+                PeerRequest::IsWanted => {
+                    self.was_asked.store(true, Ordering::SeqCst);
+                    outgoing.send(&self.is_wanted()).await?
+                }
                 PeerRequest::Canvass(last) => {
                     outgoing.send(&(raft.is_ok() && self.would_vote_for(last).await)).await?
                 }

@@ -152,6 +152,11 @@ impl Peers {
         Ok(outcome)
     }
 
+    /// Ends all connections with this peer.
+    pub(super) fn hang_up(&self, peer: usize) {
+        std::mem::take(&mut self.seats.lock().1[peer]).cancel();
+    }
+
     /// Returns the token that ends the caller's connection.
     pub(super) fn admit(&self, hello: &Hello) -> Result<CancellationToken, Refusal> {
         let shards = self.archive.store.folder.identity.shards;
