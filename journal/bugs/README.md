@@ -338,6 +338,12 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K1 to K4](K1.md) | Disks that go back without a trace | partly fixed |
 | [K5](K5.md) | The scrub lost its place, and left parity out | partly fixed |
 | [K6](K6.md) | Nothing read a follower's older files | fixed |
+| [H96](H96.md) | Deferred calls filled the log for good | fixed |
+| [H97](H97.md) | A revoked leader of the log kept the lead | fixed |
+| [B52](B52.md) | `feed` passed over every message while the cluster lacked its function | fixed |
+| [B53](B53.md) | The remedy for two lost disks did not help if they were damaged | fixed |
+| [W106](W106.md) | `import` ran a row twice after the IDs were numbered again | fixed |
+| [W107](W107.md) | The second of two records with one ID could win | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | fixed |

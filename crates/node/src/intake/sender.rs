@@ -2,6 +2,7 @@
 //!
 //! A call is repeated until it has a final reply, and only then does the next of its lane leave. That
 //! holds for each sender by itself, so two senders of the same calls cannot reorder them either.
+//! Of two calls with one ID the first must win, so the input pauses at the second if that is of another lane.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -40,6 +41,10 @@ pub(super) struct Sender<T> {
     input: Option<mpsc::Receiver<Chunk<T>>>,
     /// It ended the input, and is returned after the records before it.
     failure: Option<anyhow::Error>,
+    /// Records that have been read, and are not in the window yet.
+    unadmitted: VecDeque<Record<T>>,
+    /// For the hash of each ID that has calls without a reply, their lane and the last one's number.
+    open_ids: HashMap<u64, (u64, usize)>,
     /// The records from the oldest that has not been returned, each with its size.
     window: VecDeque<(T, usize, Option<Verdict>)>,
     /// The number of the window's first record.
@@ -49,7 +54,8 @@ pub(super) struct Sender<T> {
     lanes: HashMap<u64, VecDeque<(usize, Call)>>,
     /// Whether the command names the function. Otherwise each record does.
     has_one_function: bool,
-    in_flight: JoinSet<(usize, u64, Result<Reply, Error>)>,
+    /// Each with its number, its lane and the hash of its ID.
+    in_flight: JoinSet<(usize, u64, u64, Result<Reply, Error>)>,
 }
 
 impl<T: Send + 'static> Sender<T> {
@@ -71,6 +77,8 @@ impl<T: Send + 'static> Sender<T> {
             client,
             input: Some(input),
             failure: None,
+            unadmitted: VecDeque::new(),
+            open_ids: HashMap::new(),
             window: VecDeque::new(),
             first: 0,
             bytes: 0,
@@ -83,6 +91,10 @@ impl<T: Send + 'static> Sender<T> {
     /// The next record in the order of the input, once it is settled. Cancelling it loses nothing.
     pub(super) async fn next(&mut self) -> anyhow::Result<Option<(T, Verdict)>> {
         loop {
+            while self.unadmitted.front().is_some_and(|it| !self.would_race(it)) {
+                let record = self.unadmitted.pop_front().expect("it has a front");
+                self.admit(record);
+            }
             if let Some((origin, bytes, Some(verdict))) =
                 self.window.pop_front_if(|(.., verdict)| verdict.is_some())
             {
@@ -91,14 +103,17 @@ impl<T: Send + 'static> Sender<T> {
             }
             let has_room = self.window.len() < TUNING.intake.window_records
                 && self.bytes < TUNING.intake.window_bytes;
-            let is_reading = has_room && self.input.is_some();
+            let is_reading = has_room && self.unadmitted.is_empty() && self.input.is_some();
             tokio::select! {
                 chunk = async { self.input.as_mut()?.recv().await }, if is_reading => match chunk {
-                    Some(Ok(records)) => records.into_iter().for_each(|it| self.admit(it)),
+                    Some(Ok(records)) => self.unadmitted = records.into(),
                     end => (self.input, self.failure) = (None, end.and_then(Result::err)),
                 },
                 Some(answered) = self.in_flight.join_next() => {
-                    let (number, lane, reply) = answered?;
+                    let (number, lane, id, reply) = answered?;
+                    if self.open_ids.get(&id) == Some(&(lane, number)) {
+                        self.open_ids.remove(&id);
+                    }
                     self.settle(number, lane, reply?)?;
                 }
                 else => return self.failure.take().map_or(Ok(None), Err),
@@ -106,8 +121,16 @@ impl<T: Send + 'static> Sender<T> {
         }
     }
 
+    fn would_race(&self, record: &Record<T>) -> bool {
+        let Ok((lane, call)) = &record.call else { return false };
+        self.open_ids.get(&id_hash(call)).is_some_and(|(other, _)| other != lane)
+    }
+
     fn admit(&mut self, Record { origin, bytes, call }: Record<T>) {
         let number = self.first + self.window.len();
+        if let Ok((lane, call)) = &call {
+            self.open_ids.insert(id_hash(call), (*lane, number));
+        }
         let refusal = call.map(|(lane, call)| match self.lanes.entry(lane) {
             Entry::Occupied(behind) => behind.into_mut().push_back((number, call)),
             Entry::Vacant(free) => {
@@ -125,8 +148,9 @@ impl<T: Send + 'static> Sender<T> {
 
     fn send(&mut self, number: usize, lane: u64, call: Call) {
         let client = self.client.clone();
-        self.in_flight
-            .spawn(async move { (number, lane, patiently(|| client.send(call.clone())).await) });
+        self.in_flight.spawn(async move {
+            (number, lane, id_hash(&call), patiently(|| client.send(call.clone())).await)
+        });
     }
 
     fn settle(&mut self, number: usize, lane: u64, reply: Reply) -> anyhow::Result<()> {
@@ -146,6 +170,9 @@ impl<T: Send + 'static> Sender<T> {
             Outcome::Committed => Ok(reply.position.iter().flatten().next().map_or(0, |it| *it)),
             // That is no fault of the record's, so it must not be passed over.
             Outcome::Rejected if is_ours => bail!("the cluster refuses this token: {problem}"),
+            Outcome::Rejected if problem.code == "unknown_function" && self.has_one_function => {
+                bail!("the cluster runs a version without this --function: {problem}")
+            }
             Outcome::Rejected if problem.code == "not_found" => {
                 bail!("check --gateways: {problem}")
             }
@@ -153,6 +180,10 @@ impl<T: Send + 'static> Sender<T> {
             _ => Err(Refusal { problem, aborted_request: None }),
         })
     }
+}
+
+fn id_hash(call: &Call) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(call.id().as_bytes())
 }
 
 /// Asks until the cluster has answered, however long it is down.
@@ -199,6 +230,8 @@ mod tests {
         };
         assert_eq!(verdict("forbidden", false).unwrap().unwrap_err().problem.code, "forbidden");
         assert!(verdict("forbidden", true).is_err());
+        assert!(verdict("unknown_function", false).is_ok());
+        assert!(verdict("unknown_function", true).is_err());
         assert!(verdict("not_found", false).is_err());
     }
 }

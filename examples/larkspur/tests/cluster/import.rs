@@ -391,3 +391,26 @@ fn one_of_two_equal_rows_of_an_earlier_release_can_be_fixed() {
         assert_eq!(balance(&client, "till"), 55);
     }
 }
+
+#[test]
+fn no_row_starts_after_the_ids_were_numbered_again() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    let load = |rows: &[&str]| load_ids(dir.path(), &cluster, rows, "a --id ref");
+    let balances = || ["ada", "bo", "cy"].map(|key| balance(&client, key));
+    assert!(load(&["1,ada", "2,bo"]).0);
+    let said = load(&["1,cy", "2,ada", "3,bo"]).1;
+    assert_eq!(balances(), [5, 5, 0], "{said}");
+    assert!(!load(&["1,edited", "2,bo", "3,bo", "4,cy"]).0);
+    assert!(!load(&["1,edited", "1,ada", "2,bo", "3,bo", "4,cy", "5,ada"]).0);
+    assert_eq!(balances(), [10, 10, 5]);
+}
+
+#[test]
+fn the_first_of_two_rows_with_one_id_runs_whatever_their_keys() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    let rows = "1,ada 2,ada 3,ada 4,ada 5,ada 6,ada 7,ada 8,ada 8,bo 9,cy";
+    load_ids(dir.path(), &cluster, &Vec::from_iter(rows.split(' ')), "a --id ref");
+    assert_eq!(["ada", "bo", "cy"].map(|key| balance(&client, key)), [40, 0, 5]);
+}

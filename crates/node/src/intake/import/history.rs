@@ -201,8 +201,12 @@ impl History {
     }
 
     /// Whether a used ID was used for this very call.
-    pub(super) async fn was_for(&self, used: RowId, call: &Call) -> anyhow::Result<bool> {
-        let reply = patiently(|| self.client.send(self.under(used, call))).await?;
+    pub(super) async fn was_for(
+        &self,
+        used: impl fmt::Display,
+        call: &Call,
+    ) -> anyhow::Result<bool> {
+        let reply = patiently(|| self.client.send(self.under(&used, call))).await?;
         Ok(matches!(reply.outcome, Outcome::Committed | Outcome::Aborted))
     }
 

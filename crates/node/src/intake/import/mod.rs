@@ -7,6 +7,7 @@
 mod history;
 mod own_ids;
 mod plan;
+mod renumbering;
 mod row_id;
 mod source;
 mod unnoted;

@@ -13,7 +13,7 @@ use super::history::{History, Note};
 use super::own_ids::{OwnId, OwnIds, UsedUp};
 use super::row_id::{self, Hash, RowId};
 use super::source::Source;
-use super::unnoted;
+use super::{renumbering, unnoted};
 use crate::intake::Draft;
 use crate::intake::sender::REUSED;
 
@@ -94,7 +94,10 @@ impl Plan {
                 };
                 Some(lacks(&format!("its ID is `{}`", id.text), advice))
             }
-            (None, None) => None,
+            (None, None) if is_partial => None,
+            (None, None) => renumbering::find(history, source, &own.used_up)
+                .await?
+                .map(|id| lacks(&format!("another row now has its ID `{}`", id.text), "")),
         };
         let (mut drafts, mut own_ids, used_up) = (source.rows()?, Vec::new(), own.used_up);
         while has_own_ids && let Some(draft) = drafts.next_draft()? {
