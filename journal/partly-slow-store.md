@@ -85,6 +85,22 @@ That fits seven unanswered purchases that had committed, but that cluster was go
 
 The third run met a machine that was almost out of memory, and has no verdict. After the crash its S3, a Python script, left requests unanswered, and the cluster [shrank to two workers](bugs/unexplained.md#later-attempts).
 
+### With 24 workers on quiet cores
+
+`cargo bench -p larkspur --bench slow_store` now makes such runs, with an S3 in memory that is written in Rust. These had eight cores to themselves, on a machine whose other cores and disk were busy.
+They used release builds, 1,024 partitions and the replicated log. Each ran once, ended with all workers killed and wiped, and passed the sale's check.
+
+| `--fault` | build | calls a second | fault | longest pause before the crash | views that evicted for the store | commits after the fault | of which reading the control log |
+|---|---|--:|---|--:|--:|--:|--:|
+| `slow-names`, as above | 34ad6f78 | 5,000 | 10 minutes | 0.08 s | 0 | 5.6 s | 3.2 s |
+| `slow-listings` | 34ad6f78 | 5,000 | 6 minutes | 0.17 s | 0 | 12.9 s | 9.2 s |
+| | 05b7f8eb | 5,000 | 10 minutes | 0.18 s | 0 | 3.5 s | 1.6 s |
+| `starved` | 34ad6f78 | 1,000 | until 60 s after the crash | 0.02 s | over 20, down to one worker | 11.4 s | |
+| | 05b7f8eb | 1,000 | the same | 0.02 s | 0 | 1.4 s | |
+
+So the original fault was already survived, and the recoveries of 53 and 143 s needed the starved machine. But both weaknesses that those runs had hinted at were real.
+The control log grew for as long as a listing took ([H99](bugs/H99.md)), and evictions for a starved store fed on each other ([H98](bugs/H98.md)). `slow-listings` is the original fault with listings that never end.
+
 ## What it costs, and what is left
 
 - A longer outage of the store puts more into the log and into the next recovery, and makes the next checkpoint larger. A part is still bounded only by its worker's limit on unsaved writes ([K43](bugs/K43.md)).
@@ -92,5 +108,5 @@ The third run met a machine that was almost out of memory, and has no verdict. A
 - A survey writes up to 64 MiB. For a part of tens of megabytes each write gets under 100 ms, so a sound store with much latency can fail it.
 - While surveys fail, a worker whose uploads hang in a way that no test shows goes after 150 s. Backups and drains wait meanwhile, and so do calls if memory fills.
 - A recovery that needs a slow object waits for it, and may cost one eviction.
-- A trim still waits for a listing of the whole store. If each of 67 pages takes 25 s, the log grows for half an hour.
+- A clean-up still waits for a listing of the whole store. If each of 67 pages takes 25 s, the store grows for half an hour. The log [no longer does](bugs/H99.md).
 - The rate of a redo is from one run on one machine. We did not repeat the sale on separate machines, or on Ceph.

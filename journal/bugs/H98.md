@@ -20,6 +20,7 @@ and each eviction makes that four times as long, until a checkpoint completes.
 A limit on the number of such evictions would be simpler. But tests demand that several broken workers go in turn, and that the last one with the store takes over.
 
 **Test.** `a_store_that_fails_each_worker_for_seconds_costs_at_most_one_eviction` and `a_worker_that_has_lost_such_a_store_for_good_still_goes`.
+[On real processes](../partly-slow-store.md#with-24-workers-on-quiet-cores), a minute of such a store took the cluster down to one worker twice before the fix, and evicted nobody after it.
 
 **Cost.** While the store is flaky, a worker that has really lost it goes after 24 s instead of 1.5 to 6 s.
 

@@ -22,7 +22,7 @@ Before it promotes a partition, it checks what they wrote as an upgrade would. I
 **Fix.** The first cut with a write records the types of a version that has no checkpoint yet. The next version checks against those, and its own record builds on them, so several in a row can be lost.
 A cut needs every member. So a version's own cut proves that it was allowed to take the writes before that, and has checked them.
 
-**Test.** The scenarios `lost_version_without_checkpoint` and `lost_version`.
+**Test.** The scenarios `lost_version_without_checkpoint` and `lost_version`. On real processes, a version was lost while its store took no writes. One that lacked its new field was refused, and one that dropped the field repeated the same reply.
 
 **Cost.** One cut of each version has one more field, which earlier releases skip. A version that cannot read such writes is now refused too, so going back may need a build that can.
 

@@ -12,4 +12,4 @@ To refuse only unknown fields would miss a known field with a new meaning. To re
 
 **Test.** The scenario `lost_version_without_checkpoint`.
 
-**Cost.** In that case the option can change replies again, which [K18](K18.md) lists.
+**Cost.** In that case the option could change replies again. [K18](K18.md#a-version-without-a-checkpoint) has since ended that for this release's logs, and the scenario now shows its rule.

@@ -27,4 +27,19 @@ Nothing was changed for these. K61's peak load, K64, K66, K67 and 96 workers on 
 
 One of the slow-store runs also [failed its load's check](../partly-slow-store.md#with-24-workers) for seven seats. A small run showed that purchases which commit unanswered cause just that. The seven themselves were not looked up.
 
+## On quiet cores
+
+Each ran once on a release build, with eight cores to itself. The machine's other cores and its disk were busy.
+
+| bug | build | run | result |
+|---|---|---|---|
+| K61 | 34ad6f78 | `chaos --replicated --workers 8 --rate 80k --fault store-down --seed 187490297` | No new view, and a longest gap of 81 ms. That is a third of the original rate, so it settles little. |
+| K62 | 34ad6f78 | `store-outage` with seed 7401 | Every promise held. The longest wait was 14 s. |
+| K62 | 34ad6f78 | [The slow store, and a crash of 24 workers](../partly-slow-store.md#with-24-workers-on-quiet-cores) | Commits resumed after 5.6 s. |
+| K63 | 34ad6f78 | `chaos --seed 4401 --replicated --read-rate 500`, for ten minutes | Every promise held, in 43 rounds and 5.2 million requests. The longest wait was 5.0 s. |
+| K65 | 34ad6f78 | A store that fails each worker in turn | **Reproduced and traced** as [H98](H98.md). That explains the shrinking in the slow store's third run, and may explain the one on Ceph. |
+| K66 | 05b7f8eb | A growth from 64 to 96 workers on Ceph, at 3,000 calls a second | **It had not finished after 120 s, and commits paused for about 40 s.** Nobody was evicted. Calls took 18 s even before the growth, so eight cores were probably too few. We did not keep the logs, and it is not traced. |
+
+K64 and K67 were not run.
+
 **Still open.** K61 to K67. None has a test that is expected to fail, since we have seen them only on starved machines, and not at will.
