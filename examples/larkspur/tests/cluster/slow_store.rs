@@ -45,7 +45,8 @@ impl Site {
         let mut site = Self { workers: Vec::new(), client, deposits: 0, cluster, s3, _dir: dir };
         site.start_workers();
         site.deposit();
-        site.client.shares_of(WORKERS, &site.cluster);
+        // A worker that starts late misses the first view.
+        eventually("all workers", || (site.client.shares().len() == WORKERS).then_some(()));
         site.deposit_until_saved();
         site
     }
@@ -213,13 +214,15 @@ fn a_worker_that_wakes_in_its_audit_reports_no_loss() {
     site.deposit_until_saved();
 
     // It finds its checkpoint gone, as after a clean-up, and hears from the log a little later.
+    let file = site.cluster.manifest().process(&name).unwrap().log_file.clone();
+    let log = || std::fs::read_to_string(&file).unwrap();
+    let asleep = log().len();
     site.s3.make_liar(auditor);
     site.cluster.freeze("log-0").unwrap();
     signal(pid, Signal::SIGCONT);
     std::thread::sleep(Duration::from_secs(1));
     site.cluster.thaw("log-0").unwrap();
-    site.deposit();
     let log =
-        std::fs::read_to_string(&site.cluster.manifest().process(&name).unwrap().log_file).unwrap();
+        eventually("its next view", || Some(log()[asleep..].split_once("new view")?.0.to_owned()));
     assert!(!log.contains("no worker could recover"), "{log}");
 }
