@@ -15,5 +15,5 @@
 
 **Still open.** A floor under each limit would make these seeds pass. But it would change nothing in a real cluster, and the simulator would no longer reach those limits. So the seeds keep their load and their time, and fail.
 
-**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other seeds have no such test, since any change of timing can decide them.
+**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other seeds have no such test, since any change of timing can decide them. All three passed after the fix for [H95](H95.md), which does nothing about their causes.
 The tests of single seeds of `--poison` record every epoch, as they did before.

@@ -33,4 +33,6 @@ A call that really takes over 1.5 s, or a quarter of `--call-memory`, now loses 
 The table's worry came true. With 300 endless calls in one batch, the first was interrupted, and a cut admitted all of them. Each then hung the serial lane in turn, and another call waited for 32 s instead of 7 s.
 So the lane now sheds a function's other calls in the epoch that sets one of them aside. A first form asked whether the suspect had been slow before, and changed nothing. `test_other_calls_commit_while_hundreds_loop_on_real_rows` checks that.
 
-**Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside a macro's arguments. Those cost one recovery.
+**A third fix** puts the check into a method's inner functions too, and into the arguments of `format!`, `json!`, `vec!` and `write!`. The test is `loops_in_macros_and_inner_functions_can_be_interrupted`.
+
+**Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside another macro's arguments. Those cost one recovery. No macro of ours [can see a helper](K15.md), and a thread that is stopped from outside may hold the allocator's lock.

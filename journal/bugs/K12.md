@@ -34,3 +34,6 @@ A conversion that hangs on a sample delays each start by 2 s, and its thread goe
 **Still open.** An edit passes if no sample shows it, as when a threshold moves from 40 to 41, or a parser refuses every sample. A further entry of a map is taken for a new member. Whether two functions agree on all values cannot be decided.
 `an_edit_that_no_sample_shows_is_refused_too` is expected to fail. An exchange also passes if the members are renamed and reordered with it, since that text is the same as two renamings.
 Earlier releases recorded neither former shapes nor results, so those count from the second upgrade on.
+
+Two exact checks remain unbuilt. While both versions run, the old workers could hash what each stored value converts to, for the new ones to compare. That fails whenever the old version has stopped first.
+Or every upgrade could be refused while any stored value needs a conversion, since no change of the program can be shown to leave that code alone. That would refuse nearly all upgrades which the guide allows.

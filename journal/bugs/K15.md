@@ -25,3 +25,7 @@ The rule has since become [stricter](W104.md).
 **Cost.** One comparison for each such cast, which was not measured. A program that drops bits of another operand on purpose must mask them first.
 
 **Still open.** A macro sees only its own block. So a cast in a helper outside it still wraps, and so does a crate whose checks you turn off by name. `a_cast_in_a_helper_aborts_too` is expected to fail.
+
+We tried both ways to let a macro see more, with Rust 1.95. An attribute on a whole crate and one on `mod helpers;` are each refused as unstable, and the second is given only those two words.
+An attribute for each helper would protect only those who know of the problem. Nor can the built program be checked, since a cast between integers of one width leaves no instruction.
+Reading the crate's files from the macro could refuse casts, but not check them, and without types it would refuse `list.len() as u64` too. What is left is to wrap the compiler, which a library cannot do.

@@ -13,6 +13,8 @@
 - Variables follow Rust's scopes, and have what they were last given. Only in a loop does a later shift count.
 - The arguments of every macro are checked, apart from those that only quote them.
 
+A macro's arguments used to be split at every comma. So a cast after `collect::<BTreeMap<_, _>>()` in `json!` did not compile. They are now parsed, as `macros_keep_their_meaning` checks.
+
 **Test.** `bits_nearby_do_not_turn_off_the_check_of_a_cast` in `crates/epochwright/tests/silent_changes.rs` has 14 such casts.
 
 **Cost.** More casts that drop bits on purpose now abort until they are masked. A macro that gives `as` a meaning of its own no longer compiles in a `#[functions]` block.

@@ -1,5 +1,6 @@
 //! Values that Rust or JSON would change without a word.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -178,6 +179,18 @@ impl Till {
         self.seed = (amount as u8).into();
     }
 
+    /// Its macros' arguments are rewritten, and must still compile.
+    pub fn describe(&self, amounts: Vec<i64>) -> Value {
+        let (first, wide) = (amounts[0], vec![0u8; amounts.len() as u8 as usize]);
+        json!({
+            "sum": amounts.iter().fold(0, |sum: u64, it| sum + *it as u64),
+            "all": amounts.iter().map(|it| (it, self.total)).collect::<BTreeMap<_, _>>().len() as u8,
+            "size": size_of::<Result<u8, u8>>() as u8,
+            "each": amounts.iter().map(|it| json!({"cents": *it as u8})).collect::<Vec<_>>(),
+            "text": if first > 0 { format!("{first} {0:1$}", first as u8, wide.len()) } else { String::new() },
+        })
+    }
+
     fn finish_order(&mut self, total: u64) {
         self.total = total;
     }
@@ -313,6 +326,13 @@ fn bits_nearby_do_not_turn_off_the_check_of_a_cast() {
     let kit = Kit::new(application!(Till));
     let add = |way, amount| kit.entity::<Till>("a").add_near_bits(way, amount).is_ok();
     assert_eq!(Vec::from_iter((0..14).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
+}
+
+#[test]
+fn macros_keep_their_meaning() {
+    let described = Kit::new(application!(Till)).entity::<Till>("a").describe(vec![7]);
+    let each = [json!({"cents": 7})];
+    assert_eq!(described, Ok(json!({"sum": 7, "all": 1, "size": 2, "each": each, "text": "7 7"})));
 }
 
 #[test]

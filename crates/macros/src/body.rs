@@ -64,8 +64,22 @@ impl VisitMut for Interruptible {
         visit_mut::visit_expr_mut(self, expression);
     }
 
-    /// It may be evaluated by the compiler.
-    fn visit_item_mut(&mut self, _: &mut syn::Item) {}
+    /// An assertion would show the check in its message, and an unknown macro might not take it.
+    fn visit_macro_mut(&mut self, call: &mut syn::Macro) {
+        let name = &call.path.segments.last().expect("a macro has a name").ident;
+        if ["format", "json", "vec", "write", "writeln"].iter().any(|it| name == it) {
+            crate::macro_arguments::visit(call, self);
+        }
+    }
+
+    /// Any other item may be evaluated by the compiler.
+    fn visit_item_mut(&mut self, item: &mut syn::Item) {
+        if let syn::Item::Fn(function) = item
+            && function.sig.constness.is_none()
+        {
+            self.visit_block_mut(&mut function.block);
+        }
+    }
 }
 
 struct DroppedResults;
@@ -203,4 +217,20 @@ fn starts_with(tokens: &[TokenTree], operator: &str) -> bool {
         matches!(tokens.get(i), Some(TokenTree::Punct(p)) if p.as_char() == expected
             && (i + 1 == operator.len() || p.spacing() == Spacing::Joint))
     })
+}
+
+#[test]
+fn loops_in_macros_and_inner_functions_can_be_interrupted() {
+    let checks = |mut body: Block| {
+        Interruptible.visit_block_mut(&mut body);
+        body.to_token_stream().to_string().matches("check_interrupt").count()
+    };
+    assert_eq!(checks(parse_quote!({ vec![(0..).find(|it| *it == end); 2] })), 1);
+    assert_eq!(checks(parse_quote!({ json!({"a": [(0..).find(|it| *it == end)]}) })), 1);
+    assert_eq!(checks(parse_quote!({ format!("{}", all.fold(0, |a, b| a + b)) })), 1);
+    assert_eq!(
+        checks(syn::parse_str("{ fn a() { loop {} } const fn b() { loop {} } }").unwrap()),
+        1
+    );
+    assert_eq!(checks(parse_quote!({ assert!(all.any(|it| it)) })), 0);
 }

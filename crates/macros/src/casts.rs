@@ -5,10 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use proc_macro2::{Group, Ident, Spacing, Span, TokenStream, TokenTree};
+use proc_macro2::{Ident, Span};
 use quote::ToTokens;
-use syn::parse::Parser;
-use syn::punctuated::Punctuated;
 use syn::visit_mut::{self, VisitMut};
 use syn::{BinOp, Expr, ExprCast, Pat, Type};
 
@@ -168,51 +166,6 @@ impl Casts {
         let parts = self.parts(pattern, value);
         self.visit_pat_mut(pattern);
         self.names.extend(parts);
-    }
-
-    /// Looks for expressions between commas, colons, semicolons and the `if` of a guard.
-    fn in_arguments(&mut self, arguments: TokenStream) -> TokenStream {
-        let list = Punctuated::<Expr, syn::Token![,]>::parse_terminated;
-        if let Ok(mut all) = list.parse2(arguments.clone()) {
-            all.iter_mut().for_each(|it| self.visit_expr_mut(it));
-            return all.into_token_stream();
-        }
-        let (mut all, mut argument, mut is_joined) = (TokenStream::new(), Vec::new(), false);
-        for token in arguments {
-            let punct = if let TokenTree::Punct(it) = &token { Some(it) } else { None };
-            let joins =
-                punct.is_some_and(|it| it.as_char() == ':' && it.spacing() == Spacing::Joint);
-            let was_joined = std::mem::replace(&mut is_joined, joins);
-            if punct.is_some_and(|it| ",:;".contains(it.as_char())) && !joins && !was_joined {
-                all.extend([self.in_argument(std::mem::take(&mut argument)), token.into()]);
-            } else {
-                argument.push(token);
-            }
-        }
-        all.extend(self.in_argument(argument));
-        all
-    }
-
-    fn in_argument(&mut self, mut parts: Vec<TokenTree>) -> TokenStream {
-        let guard = parts.iter().position(|it| matches!(it, TokenTree::Ident(it) if it == "if"));
-        let tokens = TokenStream::from_iter(parts.clone());
-        if !crate::value::mentions(&tokens, "as") {
-            return tokens;
-        }
-        if let Ok(mut expression) = syn::parse2(tokens.clone()) {
-            self.visit_expr_mut(&mut expression);
-            return expression.into_token_stream();
-        }
-        if let Some(at) = guard {
-            let condition = self.in_argument(parts.split_off(at + 1));
-            return parts.into_iter().chain(condition).collect();
-        }
-        TokenStream::from_iter(tokens.into_iter().map(|token| {
-            let TokenTree::Group(group) = token else { return token };
-            let mut inner = Group::new(group.delimiter(), self.in_arguments(group.stream()));
-            inner.set_span(group.span());
-            inner.into()
-        }))
     }
 }
 
@@ -374,7 +327,7 @@ impl VisitMut for Casts {
     fn visit_macro_mut(&mut self, call: &mut syn::Macro) {
         let name = &call.path.segments.last().expect("a macro has a name").ident;
         if crate::value::mentions(&call.tokens, "as") && !QUOTING.iter().any(|it| name == it) {
-            call.tokens = self.in_arguments(std::mem::take(&mut call.tokens));
+            crate::macro_arguments::visit(call, self);
         }
     }
 

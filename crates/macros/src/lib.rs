@@ -12,6 +12,7 @@ mod declare;
 mod entity;
 mod functions;
 mod index;
+mod macro_arguments;
 mod options;
 mod signature;
 mod unenforced;
