@@ -73,7 +73,7 @@ Undoing `NEXT += 1` gave every ticket the number 1. Such a call must abort, and 
 | a number was replaced | Taken back above. It also misses `len(SOLD)` and `SOLD.get(show, 0) + 1`, which look like filling in. |
 | the change happens again in a second run | Not built. It would fail every cache that counts its hits or notes its last use. |
 | a later call's outcome differs on the changes of all earlier ones | Not built. An aborted call would again decide what later ones get. |
-| **the same call does something else with its own change in place** | Chosen. Each such abort proves that the function is not deterministic, so no program that follows the guide gets one. |
+| **the same call does something else with its own change in place** | Chosen. Another result, write or abort proves that the function is not deterministic. Other calls [do not](bugs/B54.md), as we first thought, so they count only if a global has also counted on. |
 
 Each run is recorded (`python/src/tape.rs`), and the second gets the first one's answers. So the engine sees one run, and no callee runs again. The second may leave out reads and calls whose results are used, as a cache does.
 At first all writes had to be the same. But fields are written before each call, so a cached call spares a write too. Only each field's last value is compared.
@@ -89,7 +89,7 @@ Beside a thread or a library's state, a worker can undo a change, refuse the cal
 - **Refusing fails correct programs.** A cache beside an error reporter's thread or beside NumPy looks just the same, and the guide has always allowed it. The abort would not take the change back either.
 - **Restarting the worker after a run that did not count** would never end. Most runs that set something up are discarded, as when they need another worker's entity.
 
-A counter aborts there too, since the second run needs no undoing. But a variable whose change has stayed is no longer watched. So that holds only for the function that changed it first, and until one of its calls has passed.
+A counter aborts there too, since the second run needs no undoing. But a variable whose change has stayed is no longer watched. So that holds only for the function that changed it first, and only if its first such call aborts.
 
 ## Large tables
 

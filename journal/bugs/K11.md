@@ -10,15 +10,15 @@
 A change lasts until its function returns. Drawing from a shared iterator or `Random` aborts. A gateway's checks of arguments are undone in the same way.
 Earlier attempts gave wrong answers and failed correct programs, and that page says why.
 
-At first a global counter so gave every call the same number, with only a warning, and a program issued duplicate tickets. A function that has changed a global is now [run a second time](../globals.md#counters) on what it has left, and aborts if it then does anything else.
+At first a global counter so gave every call the same number, with only a warning, and a program issued duplicate tickets. A function that has changed a global is now [run a second time](../globals.md#counters) on what it has left, and aborts if its outcome then differs.
 
 **Test.** `python/tests/test_module_state.py`, `test_global_counters.py`, and `test_each_call_has_its_own_default`.
 
 **Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A function that changes a global runs twice, and every run keeps a copy of what it reads. `python/benches/purchase.py` took 47 to 48 µs with that, and 43 to 44 before, in three runs each on a busy machine. A watched row takes up to 1 KB more.
 
-**Limits.** The second run is of the same call. A change that matters only to another function, to other arguments or to the hundredth call is undone with a warning, and the test kit fails a test that counts on it.
+**Still open.** The second run is of the same call. A change that matters only to another function, to other arguments or to the hundredth call is undone with a warning, and the test kit fails a test that counts on it. A limit on a global count of sales cannot be told from a cache's statistics. `test_a_global_stock_is_not_oversold` is expected to fail.
 
-**Still open.** State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](K11-rust.md).
+State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](K11-rust.md).
 To undo only a part of a change gives wrong answers. So all changes stay if the function can reach such state, and some stay if the application has a thread.
 A library that is reached only through a computed import, as with `import_module(name)`, is not noticed, so a set-up that keeps its flag there is undone in part.
 A busy gateway may undo a validator's change to a table's row late. [Neither undoing nor refusing such changes can be right](../globals.md#why-the-rest-stays). `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` and `test_nor_is_an_aborted_calls_change_seen_there` are expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The copy of a converted value was watched only if a list of mutable kinds had it.
 
-**Fix.** Every copy is watched, unless the value is known to be constant at every depth. The same list decided which defaults each call gets a copy of. That now covers every kind of record too.
+**Fix.** Every copy is watched, unless the value is known to be constant at every depth. The same list decides which defaults each call gets a copy of. We extended it there too, and took that back, since an `attrs` sentinel was no longer itself. A worker undoes a change to such a default anyway.
 
 **Test.** `test_that_holds_for_every_kind_of_record` in `python/tests/test_direct_calls.py`.
 

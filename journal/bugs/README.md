@@ -161,6 +161,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W99](W99.md) | A purge succeeded while a stuck job held a deleted key | fixed |
 | [W100](W100.md) | A callee saw a field without its caller's change | fixed |
 | [W101](W101.md) | A set-up on first use was still undone in part | fixed |
+| [W109](W109.md) | A set-up of a `dateutil` object was undone in part | fixed |
+| [W110](W110.md) | An aborted call's change stayed beside a `NamedTuple` | fixed |
+| [W111](W111.md) | One harmless call ended the check for global counters | fixed |
 
 ## Security
 
@@ -328,6 +331,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B50](B50.md) | Casts of some random numbers and hashes aborted | fixed |
 | [B51](B51.md) | A woken worker reported a lost checkpoint | fixed |
 | [B49](B49.md) | A loop of calls through `self` was quadratic | fixed |
+| [B54](B54.md) | A correct cache made every call abort | fixed |
 
 ## Shortfalls that the documents admitted
 

@@ -10,7 +10,7 @@ _PLAIN = frozenset(
     _random abc array cachetools collections configparser contextlib enum msgspec pydantic_settings
     argparse.Namespace argparse._AttributeHolder epochwright.Value pydantic.BaseModel
     pydantic.RootModel random.Random string.Template threading.Event types.SimpleNamespace
-    typing.Generic typing.Protocol
+    types.DynamicClassAttribute typing.Generic typing.Protocol
     """.split()
 )
 _PLAIN_BUILTINS = frozenset(
@@ -25,12 +25,13 @@ _PLAIN_BUILTINS = frozenset(
 #: An instance never changes, or `_shared_objects.py` knows what does.
 _OTHERS = frozenset(
     """
-    _abc annotated_types datetime dateutil epochwright fractions ipaddress numbers operator
+    _abc annotated_types datetime epochwright fractions ipaddress numbers operator
     pathlib pydantic pydantic_core pytz typing typing_extensions uuid zoneinfo
     _collections._tuplegetter _contextvars.ContextVar _struct.Struct
     _thread.RLock _thread._local _thread.lock attr.Attribute
     attr.ClassProps babel.Locale dataclasses.Field dataclasses._DataclassParams
     dataclasses._HAS_DEFAULT_FACTORY_CLASS dataclasses._MISSING_TYPE decimal.Decimal
+    dateutil._tzinfo dateutil.tzfile dateutil.tzlocal dateutil.tzoffset dateutil.tzutc
     functools._lru_cache_wrapper functools.cached_property functools.partial functools.partialmethod
     functools.singledispatchmethod logging.Filterer logging.Logger logging.RootLogger loguru.Logger
     re.Pattern structlog.BoundLoggerLazyProxy threading.Condition types.GenericAlias types.UnionType

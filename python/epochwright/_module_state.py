@@ -74,6 +74,12 @@ class Keeper:
         names = sorted({name + it if it.startswith(".") else it for name, it in places})
         return " or ".join(f"`{it}`" for it in names[:3]) or None
 
+    def tally(self, changed: list[int]) -> int:
+        """A hash of their sizes and their numbers, in any order. A filled cache keeps it."""
+        parts = [part for it in {*changed} for part in self._find(it).present_parts()]
+        numbers = (hash((it, it < 0)) for it in parts if type(it) is int)
+        return hash((len(parts), sum(numbers)))
+
     def choose(self, function: str | None, changed: list[int]) -> list[int]:
         """What to undo: all, if all that the function can have changed is watched."""
         places = (place for it in changed for place in self._find(it).changed_places())

@@ -47,7 +47,8 @@ _CONSTANT_GETATTR = re.compile(
 def is_stateless(module: object) -> bool:
     package = str(module).partition(".")[0]
     names = {package, package.removeprefix("_")}
-    return bool(names & STATELESS)
+    # That is the module of a named tuple's `__new__`.
+    return bool(names & STATELESS) or package.startswith("namedtuple_")
 
 
 def imports_in(code: CodeType) -> Iterator[str]:

@@ -66,6 +66,10 @@ class Saved:
     def has_changed(self) -> bool:
         return not self._is_as_saved(self._read())
 
+    def present_parts(self) -> Iterable[Any]:
+        """At least those that differ from the saved ones."""
+        return self._read()  # type: ignore[no-any-return]
+
     def changed_places(self) -> list[str]:
         return [self.name] if self.has_changed() else []
 
@@ -181,6 +185,9 @@ class SavedDict(Saved):
     def replace(self, part: object, other: object) -> None:
         dict.update(self.target, {key: other for key, it in _pairs(self.contents) if it is part})
 
+    def present_parts(self) -> Iterable[Any]:
+        return (part for entry in _pairs(self._compare()[1]) for part in entry)
+
     def has_changed(self) -> bool:
         same, made = self._compare()
         return bool(made) or same < len(self.contents)
@@ -295,6 +302,9 @@ class SavedSet(Saved):
     def parts(self) -> Iterable[Any]:
         return self.contents.members  # type: ignore[no-any-return]
 
+    def present_parts(self) -> Iterable[Any]:
+        return self._read().members
+
     def _read(self) -> _native.SetTable:
         return _native.SetTable(self.target)
 
@@ -315,6 +325,8 @@ class _SavedState(Saved):
 
     def parts(self) -> Iterable[Any]:
         return ()
+
+    present_parts = parts
 
     def _merge(self, earlier: Any, made: Any) -> None:
         self._write(made)

@@ -51,6 +51,9 @@ class SavedNames(Saved):
     def has_changed(self) -> bool:
         return bool(self._changed())
 
+    def present_parts(self) -> Iterable[Any]:
+        return self._changed().values()
+
     def changed_places(self) -> list[str]:
         return [f".{name}" for name in self._changed()]
 

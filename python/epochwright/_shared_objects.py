@@ -227,7 +227,7 @@ class Search:
         if _is_iterator(kind):
             return _refuse
         self._add([kind], kind.__qualname__)
-        if all(map(_is_plain, kind.__mro__)):
+        if _is_bare_tuple(kind) or all(map(_is_plain, kind.__mro__)):
             return self._look_at_instances(kind)
         is_shared = _is_own(kind) or issubclass(kind, logging.Logger)
         return self._look_at_mixed(kind) if kind.__dictoffset__ and is_shared else None
@@ -239,7 +239,7 @@ class Search:
         codes = (it.__code__ for it in methods if type(it) is types.FunctionType)
         theirs = {name for name, _ in members}.union(*map(names_in, codes))
         if issubclass(kind, logging.Logger):
-            theirs -= {"disabled", "propagate"}
+            theirs -= {"disabled", "level", "propagate"}
         is_own = functools.partial(self._is_own_attribute, theirs)
         return lambda it, name: self._mixed.append((SavedNames(it, name, is_own), self._is_in_row))
 
@@ -321,6 +321,10 @@ def _refuse(part: Any, name: str) -> Any:
     return _SharedIterator(part, name)
 
 
+def _is_bare_tuple(kind: type) -> bool:
+    return issubclass(kind, tuple) and not kind.__dictoffset__
+
+
 def _is_iterator(kind: type) -> bool:
     is_pythons = getattr(kind, "__module__", "") in ("builtins", "itertools")
     return is_pythons and hasattr(kind, "__next__") and kind is not itertools.repeat
@@ -352,4 +356,4 @@ def _is_plain(kind: type) -> bool:
 @functools.cache
 def _may_hide_state(kind: type) -> bool:
     is_known = all(_known_classes.is_known(it) or _is_own(it) for it in kind.__mro__)
-    return not (is_known or _is_iterator(kind) or issubclass(kind, type))
+    return not (is_known or _is_bare_tuple(kind) or _is_iterator(kind) or issubclass(kind, type))

@@ -10,7 +10,6 @@ from msgspec import inspect as kinds
 
 from . import _native, _pydantic
 from ._hashing import all_parts, class_of
-from ._hints import member_names
 
 
 def is_mutable(value: Any) -> bool:
@@ -27,15 +26,8 @@ def is_mutable(value: Any) -> bool:
 
 
 def needs_a_copy(default: Any) -> bool:
-    """Whether calls must not share this default of a parameter. A sentinel must stay itself."""
-    if isinstance(default, tuple | frozenset):
-        return any(map(needs_a_copy, default))
-    kind = type(default)
-    if is_mutable(default) or _pydantic.owns(kind):
-        return True
-    if hasattr(kind, "__attrs_attrs__") and kind.__setattr__.__name__ != "_frozen_setattrs":
-        return True
-    return any(needs_a_copy(getattr(default, it, None)) for it in member_names(kind))
+    """Whether calls must not share this default of a parameter."""
+    return is_mutable(default) or _pydantic.owns(type(default))
 
 
 def is_sealed(record: object) -> bool:

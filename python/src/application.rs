@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use epochwright::glue::{FieldWriter, changed_kind, check_kept_encoded};
@@ -24,7 +25,7 @@ use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
 use crate::interrupt::{self, Interruptible};
-use crate::module_state::{as_loaded, name_changes, note_more_changes, were_runs_apart};
+use crate::module_state::{as_loaded, name_changes, note_more_changes, tally, were_runs_apart};
 use crate::recursion::{OwnLimit, check_limit, with_own_limit};
 use crate::sorted_map::MapField;
 use crate::tape::{Recording, TapedScope};
@@ -384,7 +385,7 @@ impl Functions {
         &self,
         py: Python<'_>,
         invocation: Invocation<'_>,
-        recording: Recording<'_>,
+        mut recording: Recording<'_>,
         returned: Result<Json, Stop>,
     ) -> Result<Json, Stop> {
         let function = self.functions[usize::from(invocation.function.0)].get();
@@ -395,14 +396,19 @@ impl Functions {
         *function.doubtful_changes.lock() = Some(names.clone());
         let result = check_limit().and(returned)?;
         let is_harmless = recording.replay().is_none_or(|mut replay| {
-            self.run(py, invocation, &mut replay).is_ok_and(|again| again == result)
-                && replay.did_the_same()
+            let (before, again) = (tally(py), self.run(py, invocation, &mut replay));
+            // A cache may make other calls once it is filled. But it does not go on counting.
+            replay
+                .has_same_outcome(&again, &result)
+                .unwrap_or_else(|| tally(py) == before && !function.has_counted.load(Relaxed))
         });
         note_more_changes();
         if is_harmless {
-            *function.doubtful_changes.lock() = None;
+            function.doubtful_changes.lock().take_if(|_| !function.has_counted.load(Relaxed));
             return Ok(result);
         }
+        // The engine discards an interrupted run, whatever it returns.
+        function.has_counted.fetch_or(!recording.is_interrupted(), Relaxed);
         let message = format!(
             "{} counts on its change to {names}, which no transaction keeps; use a field",
             function.identity

@@ -1,6 +1,7 @@
 //! One Python function: how the engine runs it, and how other functions call it.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 
 use epochwright_engine::{Invocation, Json, Stop};
 use parking_lot::Mutex;
@@ -41,6 +42,8 @@ pub(crate) struct Function {
     /// The globals that it has changed, until a second run has shown that to be harmless. A change that
     /// cannot be undone is noticed only once.
     pub(crate) doubtful_changes: Mutex<Option<String>>,
+    /// It has aborted for such a change, so the doubt stays.
+    pub(crate) has_counted: AtomicBool,
 }
 
 #[pymethods]
@@ -88,6 +91,7 @@ impl Function {
             limited_check: OnceLock::new(),
             arguments_shape,
             doubtful_changes: Mutex::default(),
+            has_counted: AtomicBool::new(false),
         }
     }
 

@@ -279,6 +279,14 @@ pub(crate) fn name_changes(py: Python<'_>) -> Option<String> {
     keeper.ask(py, "name_changes", (changed,)).extract().ok().or(EARLY_CHANGES.take())
 }
 
+/// Differs once a global integer has changed, or a collection has grown or shrunk.
+pub(crate) fn tally(py: Python<'_>) -> Option<i64> {
+    let keeper = KEEPER.get()?;
+    let changed = keeper.changed(py, false);
+    STAMPS.lock().touched.extend(&changed);
+    keeper.ask(py, "tally", (changed,)).extract().ok()
+}
+
 pub(crate) fn note_more_changes() {
     IS_UNCHANGED.set(false);
 }

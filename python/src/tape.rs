@@ -1,7 +1,7 @@
 //! Records what a function asks of the engine, so that it can be run again without any effect.
 //!
 //! That shows whether it counts on its own change to a global variable. A cache only spares it work, so the
-//! second run may leave out reads, and calls whose results it has kept. All else must be the same.
+//! second run may leave out reads, and calls whose results it has kept.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -134,13 +134,13 @@ impl<'a> Recording<'a> {
     }
 
     /// Only for a run that has returned a result, since stops are not recorded.
-    pub(crate) fn replay(self) -> Option<Replay> {
+    pub(crate) fn replay(&mut self) -> Option<Replay> {
         (self.bytes <= MAX_BYTES).then(|| Replay {
-            steps: self.steps,
+            steps: std::mem::take(&mut self.steps),
             next: 0,
             now: self.now,
             revision: 0,
-            first_writes: self.writes,
+            first_writes: std::mem::take(&mut self.writes),
             writes: Writes::default(),
             has_strayed: false,
         })
@@ -229,6 +229,7 @@ impl Scope for Recording<'_> {
 
     fn delete(&mut self) {
         self.number(&Request::Delete, 0);
+        self.writes.last.clear();
         self.engine.delete();
     }
 
@@ -282,6 +283,10 @@ impl Scope for Recording<'_> {
         self.engine.revision()
     }
 
+    fn is_interrupted(&self) -> bool {
+        self.engine.is_interrupted()
+    }
+
     fn now(&mut self) -> u64 {
         *self.now.insert(self.engine.now())
     }
@@ -304,9 +309,15 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub(crate) fn did_the_same(&self) -> bool {
+    /// Unknown if it has left the tape, since other reads and calls may come to the same.
+    pub(crate) fn has_same_outcome(
+        &self,
+        again: &Result<Json, Stop>,
+        first: &Json,
+    ) -> Option<bool> {
         let is_complete = self.steps[self.next..].iter().all(|it| it.is_optional);
-        is_complete && !self.has_strayed && self.writes.last == self.first_writes.last
+        let is_same = again.as_ref() == Ok(first) && self.writes.last == self.first_writes.last;
+        (!self.has_strayed && (is_complete || !is_same)).then_some(is_same)
     }
 
     /// Goes on to this request, if only optional ones come before it.
@@ -390,6 +401,7 @@ impl Scope for Replay {
 
     fn delete(&mut self) {
         _ = self.answer(&Request::Delete);
+        self.writes.last.clear();
     }
 
     fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {

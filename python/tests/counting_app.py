@@ -78,16 +78,32 @@ class Desk(Entity):
         self.notes.append(0)
         Desk(self.key).issue("global", "come back")
 
-    def issue_beside_a_queue(self) -> int:
+    def issue_beside_a_queue(self, seats: int = 1) -> int:
         global QUEUED
-        QUEUED += 1
-        return QUEUED + WAITING.qsize() + Desk("far").state()[0]
+        QUEUED += seats
+        return seats * QUEUED + WAITING.qsize() + Desk("far").state()[0]
 
     def note(self, ticket: int) -> None:
         self.notes.append(ticket + remembered("nothing", int))
 
     def state(self) -> tuple[int, list[int], int]:
         return self.last, self.notes, len(self.tickets)
+
+    def prices(self, items: list[str]) -> dict[str, int]:
+        return {it: 10 for it in items if it == "tea"}
+
+    def check_out(self, items: list[str], asks_twice: bool) -> int:
+        self.last = 1
+        if missing := [it for it in items if it not in MEMO]:
+            MEMO.update(Desk("catalog").prices(missing))
+        if asks_twice:
+            Desk("catalog").prices(missing)
+        self.delete()
+        return sum(MEMO.get(it, 0) for it in items)
+
+    def sell_from_stock(self) -> None:
+        if number("global") > 2:
+            raise Abort("sold_out")
 
     def sell(self) -> int:
         price = remembered("vat", int) + remembered("fee", lambda: self.fee + 0 * self.last)

@@ -10,10 +10,12 @@ import itertools
 import logging
 import random
 import string
+import sys
 import threading
 import types
 from collections import Counter, OrderedDict, defaultdict, deque
-from typing import ClassVar
+from typing import ClassVar, NamedTuple
+from urllib.parse import urlparse
 
 import msgspec
 import pydantic
@@ -56,8 +58,16 @@ def draw(numbers=itertools.count()):  # noqa: B008
     return next(numbers)
 
 
+class Line(NamedTuple):
+    cents: int
+
+
 class Tier(enum.Enum):
     GOLD = []
+
+    @enum.property
+    def label(self):
+        return self.name
 
 
 @functools.cache
@@ -100,6 +110,7 @@ COUNT, NOTHING, TAXES, PLUGINS = 0, None, {}, {}
 ZONES = defaultdict(list, {n: [n] for n in range(300)})
 GREETING, LOG = Greeting(""), logging.getLogger("shop")
 FEES = [defaultdict(int, de=n) for n in range(300)]
+HOME, PYTHON = urlparse("/shop"), sys.version_info
 ROWS = [{"price": n} for n in range(5000)]
 count, append = counter(), [].append
 assert loaded() == PLAIN.loaded

@@ -382,6 +382,7 @@ def test_a_change_to_what_was_passed_is_kept_or_aborts():
 Pot = create_model("Pot", cents=(int, 0))
 Jar = attrs.make_class("Jar", ["cents", "rate"])
 Jar.__annotations__ = {"cents": int, "rate": Decimal}
+NO_JAR = Jar(0, Decimal(1))
 
 
 @pytest.mark.parametrize(
@@ -396,14 +397,13 @@ def test_that_holds_for_every_kind_of_record(hint: Any, value: Any) -> None:
         def run(self, is_given: bool) -> int:
             return self.credit(value) if is_given else self.fill()
 
-        def fill(self, jars: tuple[Jar] = (Jar(0, Decimal(1)),)) -> int:
-            jars[0].cents += 30
-            return jars[0].cents
+        def fill(self, jar: Jar = NO_JAR) -> int:
+            return int(jar is NO_JAR)
 
     desk = Kit(Desk, compare_processes=False).entity(Desk, "a")
     with pytest.raises(Aborted, match="the copy was changed"):
         desk.run(True)
-    assert [desk.run(False), desk.fill(), desk.run(False)] == [30] * 3
+    assert desk.run(False) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=Aborted, reason="L41: an `int` in a list is not converted")

@@ -12,7 +12,8 @@ from epochwright import Client
 PRELUDE = """
 import array, calendar, collections, contextlib, contextvars, dataclasses, decimal, difflib
 import functools, hashlib, hmac, io, logging, queue, string, textwrap, threading, types, zlib
-import attrs, msgspec, pydantic
+import attrs, msgspec, pydantic, urllib.parse
+from dateutil import relativedelta, rrule
 from epochwright import Entity
 
 @dataclasses.dataclass(frozen=True)
@@ -63,6 +64,10 @@ PLACES = [
     ("threading.Semaphore()", "IT.release()", "IT._value"),
     ("logging.NullHandler()", "IT.level += 1", "IT.level"),
     ("logging.getLogger('IT')", "IT.propagate = not IT.propagate", "IT.propagate"),
+    ("logging.getLogger('IT')", "IT.level += 1", "IT.level"),
+    ("relativedelta.relativedelta()", "IT.days += 1", "IT.days"),
+    ("rrule.rruleset()", "IT.rdate(IT.count())", "len([*IT])"),
+    ("urllib.parse.DefragResult([], '')", "IT.url.append(1)", "len(IT.url)"),
     ("io.StringIO()", "IT.write('a')", "IT.getvalue()"),
     ("queue.SimpleQueue()", "IT.put(1)", "IT.qsize()"),
 ]

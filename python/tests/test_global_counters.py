@@ -46,3 +46,25 @@ def test_caches_and_counters_that_decide_nothing_commit(client: Client) -> None:
         assert [desk.sell() for _ in range(3)] == [23, 47, 72]
         assert desk.issue(kind="global", use="none") == 0
         assert desk.state() == [66, [22, 1, 22, 2, 22, 3], 3]
+
+
+@pytest.mark.parametrize("asks_twice", [False, True])
+@pytest.mark.parametrize("items", [["tea"], ["tea", "bag"]])
+def test_so_does_a_cache_that_asks_only_for_what_it_lacks(
+    client: Client, items: list[str], asks_twice: bool
+) -> None:
+    assert client.entity("desk", "cart").check_out(items=items, asks_twice=asks_twice) == 10
+
+
+def test_a_call_that_takes_no_number_lets_no_later_one_pass(client: Client) -> None:
+    desk = client.entity("desk", "far")
+    for _ in range(3):
+        pytest.raises(Aborted, desk.issue_beside_a_queue)
+        assert desk.issue_beside_a_queue(seats=0) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="K11: only the third call would differ")
+def test_a_global_stock_is_not_oversold(client: Client) -> None:
+    with pytest.raises(Aborted):
+        for _ in range(3):
+            client.entity("desk", "stock").sell_from_stock()
