@@ -11,6 +11,9 @@
 | 4001381 `--pieces` | An epoch fetches one large value. | The audit reads hundreds, at about five epochs a second. It passed after unrelated changes of the engine. |
 | 9110657 `--actions` | An epoch takes one record, and a call may queue for 2 ms. | The audit sends every earlier call at once, and they are [shed again and again](B37.md). Answers keep coming, but take over 50 s. |
 
+Seed 1544 of the ordinary run later met the third limit, at commit b830a01a. A burst of up to 600 calls was screened for 10 s after the faults. It then committed about 16 calls a second, and its clients ended 44 s after the faults. Epochs and checkpoints never stopped.
+With a window of 1 MiB from the tenth second on, and the same run until then, they ended after 19 s. Letting every window hold two values would about double the rate, but also the memory that the longest values take in a real worker, so we did not.
+
 **Cause.** The simulator sets those two limits to one byte, so that a few hundred calls reach them. A real worker's are at least hundreds of kilobytes, and no option lowers them.
 
 **Still open.** A floor under each limit would make these seeds pass. But it would change nothing in a real cluster, and the simulator would no longer reach those limits. So the seeds keep their load and their time, and fail.

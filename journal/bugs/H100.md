@@ -12,7 +12,7 @@ No worker can tell what the last view has left to clean-up. So input that was wa
 Making every view wait for its first listing was rejected, since a failover must need nothing from the store.
 A first version also stopped compaction from 75% on. The store then stayed at 97 of 128 MiB, but with a kill every 5 s no merge ever ended.
 
-**Test.** `no_change_of_view_takes_the_store_past_its_limit` kills a real worker every 5 s. The store held up to 115 of 128 MiB, and passes the limit without the fix. `a_new_view_waits_for_the_last_ones_garbage` is beside the code.
+**Test.** `no_change_of_view_takes_the_store_past_its_limit` kills a real worker every 5 s. The store held up to 115 of 128 MiB, and 318 without the fix. `a_new_view_waits_for_the_last_ones_garbage` is beside the code.
 
 **Cost.** With `--store-limit`, a worker lists the store once more when it starts. In a crowded store, a failover can pause calls for about 9 s.
 

@@ -67,8 +67,7 @@ If both lack a block, the load fails and names the object, as before. A mirror f
 On real processes, `a_cluster_recovers_without_its_objects_and_then_without_its_mirrors` deletes every object of a crashed cluster that has a unique index. `lost_rows_that_no_worker_has_in_memory_cost_no_later_row` was expected to fail before.
 Tests that need a loss beyond repair now also ruin the mirror, or run without mirrors. So do two that bound compaction's bytes.
 
-**A review** found that a backup left a lost object's mirror out, so the restored cluster refused new IDs for good. What a load needs is now put back from the mirror into the backup's file for that object.
-`a_backup_has_all_that_is_in_the_mirror_of_a_lost_object` fails without that.
+A review found that backups left the mirror out: see [H102](H102.md).
 
 **Cost.** Rows and sorted maps take twice the space and twice the writes, and a checkpoint holds them twice in memory while it is stored. Each checkpoint and most merges make two requests at once, and wait for the slower. The scrub reads the mirrors too.
 An earlier release passes over mirrors, so after going back they must be deleted by hand.

@@ -281,6 +281,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H99](H99.md) | Slow listings made the next recovery long | fixed |
 | [H100](H100.md) | Each new view forgot that the store was crowded | fixed |
 | [H101](H101.md) | A crashed `up --replicated` of fb3f8a36 did not open | fixed |
+| [H102](H102.md) | A backup that lacked only replies restored a cluster that refused new IDs | fixed |
 
 ## Other broken promises
 
@@ -348,6 +349,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B53](B53.md) | The remedy for two lost disks did not help if they were damaged | fixed |
 | [W106](W106.md) | `import` ran a row twice after the IDs were numbered again | fixed |
 | [W107](W107.md) | The second of two records with one ID could win | fixed |
+| [W108](W108.md) | A purge missed the action that an `undo` had started | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | fixed |

@@ -12,8 +12,7 @@ It waits up to a minute for the holders to end, and not at all once one is stuck
 Erasing the key was rejected. An action's `undo` still has to run on that entity, and a lane that forgets a key could call its entity twice.
 Failing for every unfinished job was rejected too, since one stuck job would then fail every scheduled purge, although nothing of it was deleted.
 
-**A review** broke the first version. It waited only for the holders that it had first found, but an action's `undo` can start more work on the deleted entity. A purge now remembers each proven deletion, and counts later holders of that key too.
-It does not do so for an entity that merely does not exist, or one that has no state and keeps starting actions would fail every purge.
+A review broke the first version: see [W108](W108.md).
 
 **Test.** The three tests in `testing/apps/rogue/tests/containment/held_keys.rs` run real processes. They fail without the fix.
 

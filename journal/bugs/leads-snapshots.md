@@ -14,5 +14,8 @@
 | `purge` can succeed while replies are lost. | By reading, it rightly does. Merged replies that never expire hold nothing to erase, so a purge does not read them. The documents now say "can fail". |
 | An evicted worker logs that compaction skips an object, although nothing is lost. | Not reproduced. By reading, the next view has cleaned that object away, and only the message is wrong. |
 | A stale recovery's load takes cleaned replies for lost ones. | Not reproduced. Clean-up passes a checkpoint only after a newer one, which needs every member's part, and such a load is cancelled once its worker reads of that. We did not rule it out for a worker that is evicted and cut off meanwhile. It would cost only `retry`. |
-| Going back to fb3f8a36 with `--replicated --credentials` hangs on Ceph's 403. | Not run. By reading, the S3 user keeps the secret key of [K22](K22.md), which that release lacks. One start of this release without credentials puts the old key back. |
+| Going back to fb3f8a36 with `--replicated --credentials` hangs on Ceph's 403. | Confirmed. The S3 user keeps the secret key of [K22](K22.md), which that release lacks. One start of this release without credentials puts the old key back, and fb3f8a36 then ran with every reply. The changelog now has that step. Without credentials, going back needs none. |
 | `import` waits while the store is down. | It does: see [W55](W55.md). |
+| `--keep-for` removes nothing while the time stands still. | True, and meant: no backup's age is known then. See [L44](L44.md). |
+| The objects of write tests stay, and count towards `--store-limit`. | True by reading. They do take that room, and their names are few. Not run. |
+| A long backup's lease holds back trims of the control log, and may fill a small disk. | Not tried. |
