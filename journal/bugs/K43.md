@@ -30,8 +30,7 @@ The last megabytes of an upload lie in the sockets' buffers, where no step shows
 **Test.** `a_transfer_that_keeps_advancing_is_not_begun_again`, `an_upload_gets_time_to_leave_the_buffers_while_the_store_answers`, `a_connection_that_hangs_or_crawls_is_still_replaced` and `transfers_show_their_steps_before_they_end`.
 On real processes, a backup of 3 MB to an S3 that took 50 kB a second on each connection used to fail after five attempts. It now took 66 s, with three copies sent beside it in turn. Its restore took 62 s, with one download.
 
-At first a store that answered pings but took no upload at all was reported only after 13 minutes. It must now answer an upload of one byte too. `a_store_that_takes_no_upload_at_all_is_soon_reported` took 800 s before, and allows 60 s.
-
-**Cost.** If a store takes tiny uploads but no large one, that fails after up to 13 minutes, where it took one to three. A backup says so that much later.
+**Still open.** If a store answers pings but takes no upload, a large one fails after up to 13 minutes, where it took one to three. A backup says so that much later.
+`a_store_that_takes_no_upload_at_all_is_soon_reported` is expected to fail. [One fix](B55.md) was worse, and was undone.
 
 **Limits.** A part is bounded only by its worker's limit on unsaved writes. Input that comes faster than the store takes it must wait.

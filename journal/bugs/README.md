@@ -333,6 +333,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B51](B51.md) | A woken worker reported a lost checkpoint | fixed |
 | [B49](B49.md) | A loop of calls through `self` was quadratic | fixed |
 | [B54](B54.md) | A correct cache made every call abort | fixed |
+| [B55](B55.md) | A backup failed on a store whose writes wait in one queue | fixed |
 
 ## Shortfalls that the documents admitted
 

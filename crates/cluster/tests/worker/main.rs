@@ -168,6 +168,7 @@ scenarios! {
     failed_appends
     oversized_cut
     screening
+    one_short_view
     screening_functions
     screening_order
     screening_timers
