@@ -62,7 +62,7 @@ Only what a call writes beyond twice its arguments counts, and only from 512 byt
 
 We had planned to carry the budget in the cut. That is not needed, since the plan already records who waited. So no format changes, and old logs replay as before.
 
-**Test.** `no_epoch_takes_the_store_past_its_limit` is the former script on real workers, and samples the store every 20 ms. The store held up to 102 of 128 MiB, and passed the limit without the fix. `an_epoch_writes_little_more_than_the_store_has_room_for` also replays.
+**Test.** `no_epoch_takes_the_store_past_its_limit` is the former script on real workers, and samples the store every 20 ms. The store held up to 102 of 128 MiB. The script itself, which had failed before, now held 98. `an_epoch_writes_little_more_than_the_store_has_room_for` also replays.
 The case on the real Ceph had been dropped for a weaker one on a folder. It is back as `rewriting_never_leaves_the_bundled_ceph_full`, with the same load and the same 30 s. In its first run, on a busy machine, 6,479 profiles committed in four minutes, with at most 3.4 s between checkpoints.
 
 **Cost.** Only a run shows what a call writes, so one that waits runs again in each epoch, within its time budget, and gets `retry` after 128. With live data at 30% of the limit, such batches committed about 8 MB in each round of compaction and clean-up, which took 4 to 10 s. Without `--store-limit`, nothing changes.

@@ -65,11 +65,12 @@ If both lack a block, the load fails and names the object, as before. A mirror f
 
 **Test.** `no_single_lost_object_changes_what_a_recovery_loads` deletes, empties, cuts and overwrites each object in turn. `rows_that_are_lost_twice_are_never_taken_for_absent` damages the mirror too.
 On real processes, `a_cluster_recovers_without_its_objects_and_then_without_its_mirrors` deletes every object of a crashed cluster that has a unique index. `lost_rows_that_no_worker_has_in_memory_cost_no_later_row` was expected to fail before.
-Tests that need a loss beyond repair now also ruin the mirror, or run without mirrors. So do two that bound compaction's bytes.
+Tests that need a loss beyond repair now also ruin the mirror, or run without mirrors. Two that bound compaction's bytes apply that bound to the objects and to the mirrors.
 
 A review found that backups left the mirror out: see [H102](H102.md).
 
 **Cost.** Rows and sorted maps take twice the space and twice the writes, and a checkpoint holds them twice in memory while it is stored. Each checkpoint and most merges make two requests at once, and wait for the slower. The scrub reads the mirrors too.
+The added PUTs took a quiet cluster's S3 requests from 17 to 21 dollars a month. To make up for that, a repeated clean-up no longer reads the same manifests again, and the scrub checks a small mirror in one request. One run then gave 19.
 An earlier release passes over mirrors, so after going back they must be deleted by hand.
 
 **Limits.** An object of an earlier release is unprotected until the scrub's first round has reached it. If an object and its mirror are both lost, the two cases above remain: see [K5](K5.md).

@@ -17,11 +17,13 @@
 //! [`Lease`](epochwright_cluster::Lease). Clean-up then keeps that checkpoint's objects, and nothing
 //! else on its account.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use epochwright_cluster::Checkpoint;
+use epochwright_cluster::{Checkpoint, ViewNumber};
+use epochwright_engine::{Epoch, WorkerIndex};
 use futures::{StreamExt, stream};
 
+use crate::manifest::Manifest;
 use crate::name::{ObjectName, Origin};
 use crate::{Error, Snapshots};
 
@@ -30,6 +32,14 @@ pub struct Cleaned {
     pub objects: usize,
     pub bytes: u64,
     pub kept_bytes: u64,
+}
+
+/// What clean-up must keep. It never goes out of date, so a clean-up can be repeated without reading it again.
+pub struct Kept {
+    view: ViewNumber,
+    epoch: Epoch,
+    manifests: BTreeMap<WorkerIndex, Manifest>,
+    named: BTreeSet<ObjectName>,
 }
 
 impl Snapshots {
@@ -45,7 +55,11 @@ impl Snapshots {
         oldest: &Checkpoint,
         pinned: &[Checkpoint],
     ) -> Result<Cleaned, Error> {
-        let manifests = self.all_manifests(oldest).await?;
+        self.clean_all_but(&self.kept(oldest, pinned).await?).await
+    }
+
+    pub async fn kept(&self, oldest: &Checkpoint, pinned: &[Checkpoint]) -> Result<Kept, Error> {
+        let mut manifests = self.all_manifests(oldest).await?;
         let mut named =
             BTreeSet::from_iter(manifests.values().flat_map(|m| m.objects.keys().copied()));
         for checkpoint in pinned.iter().filter(|checkpoint| checkpoint.epoch < oldest.epoch) {
@@ -59,8 +73,14 @@ impl Snapshots {
                 named.extend(manifest.objects.into_keys());
             }
         }
+        manifests.values_mut().for_each(|it| (it.partitions, it.objects) = Default::default());
+        Ok(Kept { view: oldest.view.number, epoch: oldest.epoch, manifests, named })
+    }
+
+    pub async fn clean_all_but(&self, oldest: &Kept) -> Result<Cleaned, Error> {
+        let Kept { manifests, named, .. } = oldest;
         let too_old = |name: ObjectName| match name.origin {
-            _ if name.view != oldest.view.number => name.view < oldest.view.number,
+            _ if name.view != oldest.view => name.view < oldest.view,
             Origin::Checkpoint { epoch } => epoch < oldest.epoch,
             Origin::Compaction { job, .. } => manifests.get(&name.worker).is_some_and(|manifest| {
                 job < manifest.jobs_begun && !manifest.jobs_open.contains(&job)

@@ -87,7 +87,7 @@ pub use backend::{
     OpenError, StoreAddress, TokioSpawner, open, open_with_patience, remove_old_versions,
 };
 pub use check::Check;
-pub use clean::Cleaned;
+pub use clean::{Cleaned, Kept};
 pub use compaction::Compaction;
 pub use error::Error;
 pub use insistent::Insistent;

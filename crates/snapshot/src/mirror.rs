@@ -114,6 +114,8 @@ pub(crate) struct Mirror {
     object: ObjectName,
     table: Table,
     table_bytes: u64,
+    /// All that has been read of it.
+    head: Bytes,
 }
 
 impl Mirror {
@@ -134,7 +136,11 @@ impl Snapshots {
 
     /// Every error is transient.
     pub(crate) async fn mirror(&self, object: ObjectName) -> Result<Option<Mirror>, Error> {
-        let mut head = self.read_mirror(object, Part::Range(0..USUAL_TABLE_BYTES)).await?;
+        self.open_mirror(object, USUAL_TABLE_BYTES).await
+    }
+
+    async fn open_mirror(&self, object: ObjectName, bytes: u64) -> Result<Option<Mirror>, Error> {
+        let mut head = self.read_mirror(object, Part::Range(0..bytes)).await?;
         if let Some(longer) = length_of_block(&head).filter(|it| *it > head.len() as u64) {
             head = self.read_mirror(object, Part::Range(0..longer)).await?;
         }
@@ -142,7 +148,7 @@ impl Snapshots {
         let table = postcard::from_bytes::<Table>(body).ok();
         let table = table.filter(|it| self.unsalted.may_be_ours(object, it.object));
         let table_bytes = (head.len() - rest.len()) as u64;
-        Ok(table.map(|table| Mirror { object, table, table_bytes }))
+        Ok(table.map(|table| Mirror { object, table, table_bytes, head }))
     }
 
     /// Returns as many bytes as `span` has, unchecked. Those that the mirror lacks are zeros.
@@ -171,15 +177,16 @@ impl Snapshots {
         object: ObjectName,
         contents: Contents,
     ) -> Result<Option<u64>, Error> {
-        let Some(Mirror { table, table_bytes, .. }) = self.mirror(object).await? else {
+        let step = self.tuning.scrub_bytes();
+        let Some(Mirror { table, table_bytes, head, .. }) = self.open_mirror(object, step).await?
+        else {
             return Ok(None);
         };
-        let (end, step) = (table_bytes + table.rest.bytes, self.tuning.scrub_bytes());
-        let mut hasher = Xxh3::new();
-        for start in (table_bytes..end).step_by(step as usize) {
-            // It reads past the end, because a manifest is found from there.
-            let until = if start + step < end { start + step } else { end + 1 };
-            hasher.update(&self.read_mirror(object, Part::Range(start..until)).await?);
+        let (end, mut hasher) = (table_bytes + table.rest.bytes, Xxh3::new());
+        hasher.update(&head[table_bytes as usize..]);
+        // It reads past the end, because a manifest is found from there.
+        for start in (step.max(table_bytes)..=end).step_by(step as usize) {
+            hasher.update(&self.read_mirror(object, Part::Range(start..start + step)).await?);
         }
         Ok((table.object == contents && table.rest.checksum == hasher.digest()).then_some(end))
     }

@@ -33,7 +33,7 @@ impl Sink for Map {
 pub(crate) const NO_PARITY: Tuning =
     Tuning { writes_parity: false, writes_mirrors: false, ..Tuning::DEFAULT };
 
-/// For tests that count one copy of each row, or that lose the only one.
+/// For tests that lose the only copy of something.
 pub(crate) const NO_MIRRORS: Tuning = Tuning { writes_mirrors: false, ..Tuning::DEFAULT };
 
 pub(crate) struct Cluster {

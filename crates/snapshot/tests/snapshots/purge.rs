@@ -8,7 +8,7 @@ use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, NO_MIRRORS, retry};
+use crate::cluster::{Cluster, retry};
 
 const PARTITIONS: usize = 4;
 
@@ -106,7 +106,7 @@ fn a_purge_leaves_only_what_was_live_or_came_later() {
 
 #[test]
 fn a_purge_rewrites_the_state_once_and_leaves_old_replies_alone() {
-    let mut cluster = Cluster::new(NO_MIRRORS, Placement::even(PARTITIONS as u32, 2));
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(PARTITIONS as u32, 2));
     let mut random = StdRng::seed_from_u64(1);
     for n in 0..20_000u32 {
         let key = [&[b"err"[n as usize % 3]][..], &n.to_le_bytes()].concat();
@@ -115,12 +115,15 @@ fn a_purge_rewrites_the_state_once_and_leaves_old_replies_alone() {
             tick(&mut cluster);
         }
     }
-    let (through, before) = (cluster.epoch, cluster.store.traffic.lock().written);
+    let (through, before) = (cluster.epoch, *cluster.store.traffic.lock());
     cluster.writers.iter().for_each(|writer| writer.purge(through));
     (0..3).for_each(|_| tick(&mut cluster));
     assert_eq!(unpurged_bytes(&cluster, through), 0);
-    let written = cluster.store.traffic.lock().written - before;
-    assert!(written < cluster.live_bytes() / 2, "{written} of {}", cluster.live_bytes());
+    let after = *cluster.store.traffic.lock();
+    let mirrored = after.mirrored - before.mirrored;
+    for written in [after.written - before.written - mirrored, mirrored] {
+        assert!(written < cluster.live_bytes() / 2, "{written} of {}", cluster.live_bytes());
+    }
 }
 
 #[test]
@@ -156,7 +159,7 @@ fn a_pinned_checkpoint_outlives_later_ones() {
 #[test]
 fn an_idle_store_shrinks_within_a_few_checkpoints_of_a_deletion() {
     for (kind, count, value_bytes) in [(b'e', 20_000u32, 200), (b'f', 400, 10_000)] {
-        let mut cluster = Cluster::new(NO_MIRRORS, Placement::even(1, 1));
+        let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
         let mut random = StdRng::seed_from_u64(3);
         let key = |n: u32| [&[kind][..], &n.to_be_bytes()].concat();
         for n in 0..count {
@@ -170,7 +173,11 @@ fn an_idle_store_shrinks_within_a_few_checkpoints_of_a_deletion() {
             cluster.time += 30_000_000;
             tick(&mut cluster);
         }
-        let (stored, live) = (cluster.stored_bytes(), cluster.live_bytes());
-        assert!(stored < live * 5 / 4, "{stored} bytes are stored for {live}");
+        let (listed, live) = (retry(|| cluster.store.list()).unwrap(), cluster.live_bytes());
+        let mirrors = listed.iter().filter(|it| it.name.starts_with("mirror-"));
+        let mirrored: u64 = mirrors.map(|it| it.bytes).sum();
+        for stored in [cluster.stored_bytes() - mirrored, mirrored] {
+            assert!(stored < live * 5 / 4, "{stored} bytes are stored for {live}");
+        }
     }
 }

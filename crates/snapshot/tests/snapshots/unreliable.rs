@@ -39,6 +39,8 @@ pub(crate) struct Traffic {
     pub gets: u64,
     pub read: u64,
     pub written: u64,
+    /// The part of that which went to mirrors.
+    pub mirrored: u64,
     pub biggest_put: u64,
 }
 
@@ -86,6 +88,7 @@ impl ObjectStore for Unreliable {
         {
             let mut traffic = self.traffic.lock();
             traffic.written += bytes.len() as u64;
+            traffic.mirrored += if name.starts_with("mirror-") { bytes.len() as u64 } else { 0 };
             traffic.biggest_put = traffic.biggest_put.max(bytes.len() as u64);
         }
         self.change(name, Some(bytes)).await

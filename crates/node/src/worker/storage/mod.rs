@@ -297,15 +297,16 @@ impl Storage {
         };
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         self.inbox.detach(|_| async move {
+            let mut last = None;
             loop {
-                let (oldest_kept, pinned) = requests.borrow().clone();
+                let request = requests.borrow().clone();
                 let cleaning = async {
-                    snapshots
-                        .get(&oldest_kept.view)
-                        .await?
-                        .through(Insistent)
-                        .clean_except(&oldest_kept, &pinned)
-                        .await
+                    let snapshots = snapshots.get(&request.0.view).await?.through(Insistent);
+                    let kept = match last.take().filter(|(earlier, _)| *earlier == request) {
+                        Some((_, kept)) => kept,
+                        None => snapshots.kept(&request.0, &request.1).await?,
+                    };
+                    snapshots.clean_all_but(&last.insert((request, kept)).1).await
                 };
                 match cleaning.await {
                     Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
