@@ -78,8 +78,8 @@ pub trait Topics: Send + Sync {
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError>;
 
     /// The same for a worker that has acted on the control log up to `read`. If that log has been trimmed
-    /// beyond there, the worker may have missed its eviction and a purge of these events. So they are
-    /// refused. On Kafka that begins within the time that a [roll](crate::Log::roll) says to wait.
+    /// beyond there, the worker may have missed its eviction and a purge of these events. So a log that
+    /// can tell refuses them. Kafka cannot.
     async fn publish_fenced(
         &self,
         topic: &str,

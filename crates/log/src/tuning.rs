@@ -171,10 +171,6 @@ pub(crate) struct KafkaTuning {
     /// How much longer than its settings say a broker may take to delete a segment. By default, one that
     /// has just started deletes none for 30 s.
     pub(crate) late_deletion: Duration,
-    /// For how long a worker trusts an answer about the control log's start. It outlasts a change of leader.
-    pub(crate) fence_lease: Duration,
-    /// A stream's producer sends no record that it has had for this long. It is well beyond the log's timeout.
-    pub(crate) record_lifetime: Duration,
     /// How often a producer whose events are late is told to look for their leaders.
     pub(crate) publisher_search_interval: Duration,
     /// After this long without a record, a topic's reader is given an empty batch.
@@ -261,8 +257,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         doubt_pause: Duration::from_millis(500),
         publishers: 4,
         idle_publisher: Duration::from_secs(300),
-        fence_lease: Duration::from_secs(15),
-        record_lifetime: Duration::from_secs(15),
         late_deletion: Duration::from_secs(60),
         publisher_search_interval: Duration::from_millis(100),
         topic_idle_poll: Duration::from_secs(1),

@@ -4,7 +4,6 @@
 //! stores them twice. So a producer is never allowed to time out a record. Instead the whole
 //! producer is discarded, and all its appends fail, if a record is overdue, if a late record went
 //! to a former leader, or if the producer has failed. The next append creates a new producer.
-//! Only in a process that was paused does librdkafka time out first, as the [fence](super::fence) needs.
 //!
 //! A broker serves a connection's requests one at a time. While one request is in flight,
 //! librdkafka closes the next one after its first record, and later records wait for both. So
@@ -139,7 +138,6 @@ struct Queue {
     next_number: usize,
     held: Vec<(Bytes, Append)>,
     held_bytes: usize,
-    is_expired: bool,
 }
 
 struct Append {
@@ -196,17 +194,6 @@ impl ProducerContext for DeliveryContext {
 
     fn delivery(&self, delivery: &DeliveryResult<'_>, number: usize) {
         let mut queue = self.queue.lock();
-        if queue
-            .sent
-            .get(&number)
-            .is_some_and(|it| it.since.elapsed() >= TUNING.kafka.record_lifetime)
-        {
-            // It stays overdue, so nothing more is sent or succeeds before this producer is discarded.
-            queue.is_expired = true;
-        }
-        if queue.is_expired {
-            return;
-        }
         let Some(append) = queue.sent.remove(&number) else { return };
         if let Some(producer) = self.producer.get().and_then(Weak::upgrade) {
             queue.release(&producer);

@@ -43,7 +43,7 @@ pub(super) async fn waits(admin: Arc<Client>, topic: &str) -> Result<Roll, LogEr
     }
     let Delays { check, delete } = delays(&admin, topic).await?;
     Ok(Roll {
-        append_after: segment_age.max(super::fence::closed_after()) + TUNING.deletion_margin,
+        append_after: segment_age + TUNING.deletion_margin,
         deleted_after: check + delete + TUNING.deletion_margin,
     })
 }

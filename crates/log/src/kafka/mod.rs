@@ -20,7 +20,6 @@ mod cursor;
 mod deletion;
 mod election;
 mod events;
-mod fence;
 mod filler;
 mod follower;
 mod forwarder;
@@ -46,13 +45,12 @@ use futures::stream::BoxStream;
 
 use crate::address::AttemptError;
 use crate::tuning::TUNING;
-use crate::{Filler, Log, LogError, Offset, Rank, Record, Roll, Stream, Topics};
+use crate::{Filler, Log, LogError, Offset, Record, Roll, Stream, Topics};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
 pub use cursor::KafkaCursor;
 use events::KafkaTopics;
-use fence::Fence;
 pub use follower::{KafkaFollower, KafkaMessage};
 pub use forwarder::KafkaForwarder;
 use leader_search::LeaderCache;
@@ -68,7 +66,7 @@ struct TopicPartition {
 
 struct KafkaLog {
     shards: u16,
-    streams: BTreeMap<Stream, (TopicPartition, Arc<Appender>)>,
+    streams: BTreeMap<Stream, (TopicPartition, Appender)>,
     admin: Arc<Admin>,
     /// Trims have their own client. A trim waits for every replica's disk, and a broker serves a
     /// connection's requests in order, so `bounds` would time out behind one and the log would seem
@@ -76,7 +74,6 @@ struct KafkaLog {
     trimmer: Admin,
     topics: Arc<KafkaTopics>,
     filled: filler::Leaders,
-    fence: Arc<Fence>,
 }
 
 pub(crate) async fn connect(
@@ -101,16 +98,14 @@ pub(crate) async fn connect(
                 Stream::Shard(shard) => (input.clone(), shard.into(), input_leaders.clone()),
             };
             let place = TopicPartition { brokers: brokers.clone(), topic, partition, leaders };
-            (stream, (place.clone(), Arc::new(Appender::new(place))))
+            (stream, (place.clone(), Appender::new(place)))
         })
         .collect();
-    let cluster_id = admin::cluster_id(&client).await?;
+    let topics =
+        Arc::new(KafkaTopics::new(brokers.clone(), prefix, &admin::cluster_id(&client).await?));
     let admin = Arc::new(Admin::new(brokers.clone(), Some(client)));
-    let (asker, control) = (admin.clone(), streams[&Stream::Control].0.clone());
-    let fence = Fence::new(move || Ok(insist(|| bounds(&asker, &control))?.start));
-    let topics = Arc::new(KafkaTopics::new(brokers.clone(), prefix, &cluster_id, fence.clone()));
     let (trimmer, filled) = (Admin::new(brokers, None), Default::default());
-    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer, topics, filled, fence }))
+    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer, topics, filled }))
 }
 
 #[async_trait]
@@ -125,19 +120,6 @@ impl Log for KafkaLog {
         record: Bytes,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         self.streams[&stream].1.append(record)
-    }
-
-    fn append_as(
-        &self,
-        _: Rank,
-        stream: Stream,
-        record: Bytes,
-        read: Offset,
-    ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        assert!(record.len() <= crate::MAX_RECORD_BYTES, "a record of {} bytes", record.len());
-        let appender = self.streams[&stream].1.clone();
-        let queued = self.fence.pass(read, move || appender.append(record));
-        Box::pin(async { queued.await?.await })
     }
 
     fn expect_appends(&self, stream: Stream) {
@@ -162,7 +144,11 @@ impl Log for KafkaLog {
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
         let (admin, place) = (self.admin.clone(), self.streams[&stream].0.clone());
-        ask_until_answered(move || bounds(&admin, &place)).await
+        ask_until_answered(move || {
+            let bounds = admin.bounds(&place, TUNING.kafka.request_timeout);
+            bounds.inspect_err(|_| election::doubt(&place.brokers, &place.topic))
+        })
+        .await
     }
 
     async fn probe(&self) -> Result<(), LogError> {
@@ -213,22 +199,14 @@ fn bad_checksum(record: std::fmt::Arguments) -> LogError {
 async fn ask_until_answered<T: Send + 'static>(
     question: impl Fn() -> Result<T, LogError> + Send + 'static,
 ) -> Result<T, LogError> {
-    tokio::task::spawn_blocking(|| insist(question)).await.map_err(LogError::unavailable)?
-}
-
-/// The same on this thread.
-fn insist<T>(question: impl Fn() -> Result<T, LogError>) -> Result<T, LogError> {
-    let deadline = Instant::now() + TUNING.timeout - TUNING.kafka.request_timeout;
-    loop {
-        match question() {
-            Err(_) if Instant::now() < deadline => std::thread::sleep(TUNING.kafka.retry_pause),
-            outcome => return outcome,
+    let ask = move || {
+        let deadline = Instant::now() + TUNING.timeout - TUNING.kafka.request_timeout;
+        loop {
+            match question() {
+                Err(_) if Instant::now() < deadline => std::thread::sleep(TUNING.kafka.retry_pause),
+                outcome => return outcome,
+            }
         }
-    }
-}
-
-/// Those of a stream. This call blocks.
-fn bounds(admin: &Admin, place: &TopicPartition) -> Result<Range<Offset>, LogError> {
-    let bounds = admin.bounds(place, TUNING.kafka.request_timeout);
-    bounds.inspect_err(|_| election::doubt(&place.brokers, &place.topic))
+    };
+    tokio::task::spawn_blocking(ask).await.map_err(LogError::unavailable)?
 }

@@ -58,8 +58,8 @@ pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
         // A broker serves a connection's requests one at a time, so a second one would only queue.
         .set("max.in.flight.requests.per.connection", "1")
         .set("request.timeout.ms", millis(TUNING.kafka.request_timeout))
-        // Only a process that was paused gets that far. Any other has given up the whole producer.
-        .set("message.timeout.ms", millis(TUNING.kafka.record_lifetime))
+        // The appender gives up on a whole producer instead of on single records.
+        .set("message.timeout.ms", "0")
         .set("enable.gapless.guarantee", "true")
         .set("queue.buffering.max.kbytes", (TUNING.max_pending_bytes >> 10).to_string());
     config
@@ -70,8 +70,6 @@ pub(super) fn event_producer(brokers: &Brokers) -> ClientConfig {
     let mut config = producer(brokers);
     config
         .set("linger.ms", "1")
-        // They would time out one by one, and a later one might then be stored before the others' repeats.
-        .set("message.timeout.ms", "0")
         // Any consumer can then read the topic with its default limits.
         .set("batch.size", MAX_EVENT_BATCH_BYTES.to_string())
         .set("queue.buffering.max.messages", "0");

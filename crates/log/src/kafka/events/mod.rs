@@ -31,7 +31,6 @@ use self::publisher::Publisher;
 use self::reader::Purpose;
 use super::admin::Admin;
 use super::brokers::Brokers;
-use super::fence::Fence;
 use super::{TopicPartition, ask_until_answered, election};
 use crate::tuning::TUNING;
 use crate::{LogError, Message, Offset, Start, TopicRecords, Topics};
@@ -49,13 +48,12 @@ pub(super) struct KafkaTopics {
     idle: Mutex<Vec<(Publisher, Instant)>>,
     turns: Semaphore,
     tails: tails::Tails,
-    fence: Arc<Fence>,
     /// The cluster's time, and when it was told.
     time: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl KafkaTopics {
-    pub(super) fn new(brokers: Brokers, prefix: &str, cluster_id: &str, fence: Arc<Fence>) -> Self {
+    pub(super) fn new(brokers: Brokers, prefix: &str, cluster_id: &str) -> Self {
         Self {
             identity: crc_fast::crc64_nvme(format!("{cluster_id}/{prefix}").as_bytes()),
             admin: Arc::new(Admin::new(brokers.clone(), None)),
@@ -65,7 +63,6 @@ impl KafkaTopics {
             idle: Mutex::default(),
             turns: Semaphore::new(TUNING.kafka.publishers),
             tails: tails::Tails::default(),
-            fence,
             time: Mutex::default(),
         }
     }
@@ -90,12 +87,7 @@ impl KafkaTopics {
         .await
     }
 
-    async fn send(
-        &self,
-        topic: &str,
-        messages: &[Message],
-        read: Offset,
-    ) -> Result<Vec<Offset>, LogError> {
+    async fn send(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
         let is_recent = |used: &Instant| used.elapsed() < TUNING.kafka.idle_publisher;
         let (name, known) = (self.kafka_name(topic), self.in_use.lock().remove(topic));
         // Only a message would show that the topic has been deleted since.
@@ -110,9 +102,6 @@ impl KafkaTopics {
             Some((publisher, _)) => publisher,
             None => Publisher::start(&self.brokers, name.clone()).await?,
         };
-        if read != Offset::MAX {
-            self.fence.pass(read, || ()).await?;
-        }
         let time = self.time.lock().map(|(time, told)| time + told.elapsed());
         let ends = publisher.publish((&name, partitions.into()), messages, time).await?;
         let (mut idle, mut in_use) = (self.idle.lock(), self.in_use.lock());
@@ -136,16 +125,7 @@ impl Topics for KafkaTopics {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
-        self.publish_fenced(topic, messages, Offset::MAX).await
-    }
-
-    async fn publish_fenced(
-        &self,
-        topic: &str,
-        messages: &[Message],
-        read: Offset,
-    ) -> Result<Vec<Offset>, LogError> {
-        let mut attempt = pin!(self.send(topic, messages, read));
+        let mut attempt = pin!(self.send(topic, messages));
         loop {
             match timeout(TUNING.kafka.late, &mut attempt).await {
                 Ok(outcome) => return outcome,

@@ -123,8 +123,7 @@ mod tests {
         let _places = TESTED.lock().await;
         let places = TUNING.kafka.max_readers_behind;
         let all = PLACES.acquire_many(places as u32).await.unwrap();
-        let fence = crate::kafka::Fence::new(|| Ok(0));
-        let mut batches = KafkaTopics::new(brokers, "test", "", fence).peek("a", &[0]);
+        let mut batches = KafkaTopics::new(brokers, "test", "").peek("a", &[0]);
         let first = async { while batches.next().await.unwrap().unwrap().is_empty() {} };
         timeout(Duration::from_secs(30), first).await.expect("it waits for a place");
 
