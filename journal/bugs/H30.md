@@ -32,6 +32,16 @@ A broker that nobody can connect to can also still stop commits until the cut en
 `testing/known-bugs/unreachable-leader-is-alone-in-sync.py` shows it, with a setting of 2 s and nodes that are paused for 4 s. In that state we tried the admin API. Kafka answered an unclean election with "not needed", and held back a reassignment to the two followers.
 Unregistering the broker let calls commit within a second. The nodes do not do that either.
 
+**Other ways round a slow follower** were reasoned through, and not built. Kafka may elect any in-sync replica, so a record is safe only once all of them have it. A client must therefore wait for the slow one, or get it out of that set.
+
+| way | why not |
+|---|---|
+| Append with `acks=1`, and count a record once the fast follower shows it | If the leader dies and the slow follower is elected, the other two cut that record off. |
+| Raise `flush.messages` meanwhile | It applies to all three replicas, so a power cut could lose commits. |
+| Append padding, so that the follower cannot catch up | It leaves the set only after `replica.lag.time.max.ms`, which is 30 s by default. |
+| Go on in spare topics on the other two brokers | The log would have two replicas, and its offsets are Kafka's own, so that is a whole `move-log`. |
+| Reassign its replicas to a fourth broker | That is safe, but there may be none. The nodes would also move data in your Kafka by their own guess of which disk is slow. |
+
 **Limits.** If Kafka has ACLs, the nodes need the rights `Alter` and `Describe` on the cluster. Without them no client can move a partition, and without `DescribeConfigs` the wait is always 3 s.
 Our connection knows the mechanisms PLAIN and SCRAM, and no OpenSSL engines or providers.
 

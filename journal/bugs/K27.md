@@ -10,3 +10,13 @@ Even that is not safe. Compare two histories.
 
 A and B see the same in both. Going on loses the call in the second, which has only one bad disk. An election takes a tenth of a second, so no reboot is too quick for it.
 Only evidence that outlasts a reboot and cannot go back with the disk would tell them apart, such as a counter in the hardware. The store cannot give it, since a note there would have to precede each vote, and then a slow store would stop elections.
+
+**A second look** confirmed that argument for a reboot without warning. It assumes that A could have worked with C. These rules take that away beforehand, and none was built.
+
+| rule | safe | what it costs |
+|---|---|---|
+| While C is away, A promises B not to work with C until B has agreed. A rebooted A then needs only B. | Yes | If B dies and C returns, nothing commits, although both have only crashed. That works today. |
+| The same promise ends 20 s after A last heard B, and B admits A only within that time. | Only if B's clock never stands still, as it can in a paused virtual machine | Most reboots take longer. |
+| A replica that is stopped in order while C is away hands its note to B, which accepts it back once. | Yes | A cannot go on with C until it has reached B. It does nothing for a power cut or a kill. It needs new messages, and a way to renew a seat with one peer. |
+
+The last is the one left to try. It would cover a planned reboot, or a container's restart, while the third replica is down.

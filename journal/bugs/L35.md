@@ -23,6 +23,8 @@ Putting the hash into every ID would have run all of fb3f8a36's messages again. 
 `a_message_runs_although_a_lost_one_had_its_offset` puts an old copy of Kafka's folders back, and publishes an equal and a different message. Without `--id`, each message now costs two calls and two stored replies.
 
 **Still open. No fix is possible.** A message that fb3f8a36 ran has no claim, and its reply does not record the message's time. So an equal message at its offset looks exactly like it, and counts as run. A different one is refused with `id_reused`.
+Compare two histories, in which that release has run a message and saved its cursor. In one, Kafka keeps the message. In the other, it loses it, and an equal one takes its offset.
+The cursor has only offsets, and the cluster only a hash of the call, so both are the same. Nor does a later time or leader epoch on the message prove anything, since nothing recorded those of the first. Yet the message must run in one history, and not in the other.
 `a_message_runs_although_an_earlier_release_ran_an_equal_one_at_its_offset` is expected to fail.
 
 **Limits.** A cursor cannot notice that a partition has gone back if Kafka has deleted exactly the messages before it, or if the cursor is of fb3f8a36 and the partition has had no message since. Removing the cursor file is always safe.

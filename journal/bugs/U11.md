@@ -15,4 +15,6 @@ The log has no topic IDs, so the bit is flipped in one of the files that say who
 
 **Test.** `nothing_is_lost_to_a_crash_of_all_and_damage_to_any_file_of_the_leader` crashes one log sixteen times in a row, damages a file each time, and requires appends to resume.
 
+**On Kafka again.** We ran the first case once more on commit 34ad6f78, at a load average of about 100. Calls committed after both crashes, and all 2,930 committed ones were found.
+
 **Limits.** Three runs cannot exclude a rare stall, and the one on Kafka stays unexplained.

@@ -25,5 +25,10 @@ The test is `a_purge_fails_for_as_long_as_a_late_repeat_of_a_dropped_event_is_st
 
 **Cost.** The protocol is 8. `purge --events` waits for one more epoch, and fails while the log does not take the topic's events. Just after a change of view, a purge waits for one more trim, about 4 s.
 
+**An attempt on Kafka that was undone.** The commit "Fence an evicted worker in its own Kafka client" let a worker send only within 15 s of seeing where the control log starts, and had `purge` wait that long after its trim.
+We froze five of seven workers under load, purged the topic, and woke them. Two of the five still stored events, 8 and 2 of them. Without the fence, none of five did, so it showed no gain.
+Such a check cannot reach the events that librdkafka already has when the process stops. Its `message.timeout.ms` would drop those, but one by one, so a later event could be stored before an earlier one.
+That would break the order of an entity's events. And the check made every cut depend on one more kind of request.
+
 **Still open.** Kafka stores what a frozen worker sends after a purge has finished, until the next purge or until it expires. No gateway serves it, but Kafka's own consumers see the events.
 Only transactions would fence that producer, and their markers take offsets, which the log needs without gaps. `kafka_refuses_a_worker_that_has_missed_trimmed_control_records` is expected to fail.

@@ -48,7 +48,13 @@ def test_a_row_runs_once_however_it_is_spelled_or_typed(tmp_path: Path) -> None:
         rows = '{"key": "fixed", "amount": "1", "note": %s}\n{"key": "fixed", "amount": "1"}'
         load("g", rows % "null", name="a.ndjson")
         load("g", rows % '"x"', name="a.ndjson")
+        # A row is inserted, and the IDs, which are arguments too, are numbered again.
+        for key, amount in [("moved", "5"), ("pushed", "$5")]:
+            load(key, f"ref,key,amount\n1,{key},30\n", "--id", "ref")
+            load(key, f"ref,key,amount\n1,{key},{amount}\n2,{key},30\n", "--id", "ref")
         expected = {
+            "moved": ["30||1"],
+            "pushed": ["30||1"],
             "saved": ["12.50|a\nb|", "1|007|", "2||"],
             "upgraded": ["5||"],
             "alike": ["1|01|", "1|1|", "1|001|"],

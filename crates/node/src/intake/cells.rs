@@ -155,6 +155,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_point_is_doubtful_where_both_text_and_numbers_are_taken() {
+        let doubts = |types: Value, cell: &str| {
+            let arguments = json!({"properties": {"a": {"type": types}}});
+            parameters(&arguments, &Map::new())[0].doubt(cell).is_some()
+        };
+        let found =
+            ["1.234", "1.23", "0.125", "v1.234"].map(|it| doubts(json!(["string", "number"]), it));
+        assert_eq!(found, [true, false, false, false]);
+        assert!(!doubts(json!("string"), "1.234"));
+    }
+
+    #[test]
     fn the_schema_decides_what_a_cell_is() {
         let named = json!({"Count": {"type": "integer"}});
         let read = |schema: Value, cell: &str| {

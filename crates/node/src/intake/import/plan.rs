@@ -95,7 +95,7 @@ impl Plan {
                 Some(lacks(&format!("its ID is `{}`", id.text), advice))
             }
             (None, None) if is_partial => None,
-            (None, None) => renumbering::find(history, source, &own.used_up)
+            (None, None) => renumbering::find(history, source, &own.used_up, &malformed)
                 .await?
                 .map(|id| lacks(&format!("another row now has its ID `{}`", id.text), "")),
         };
