@@ -20,3 +20,5 @@ With a window of 1 MiB from the tenth second on, and the same run until then, th
 
 **Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other seeds have no such test, since any change of timing can decide them. All three passed after the fix for [H95](H95.md), which does nothing about their causes.
 The tests of single seeds of `--poison` record every epoch, as they did before.
+
+Seed 620433 of `--handovers` also missed its time, as one of 20,000 at commit 550b51da. It is not traced, so it may have another cause.

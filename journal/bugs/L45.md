@@ -13,3 +13,5 @@
 **Cost.** Those epochs' events can appear twice. The two runs' events may share a position and differ.
 
 **Limits.** Say that the cluster crashes again before the accepted state has a checkpoint, and that the next replay agrees with the first run after all. Events that the first run had not yet published are then dropped, since the cuts between do not list them. We found that by reading.
+
+**Still open.** By reading, a second crash before the first checkpoint can still drop those events. No test shows that.

@@ -35,3 +35,22 @@ Commit 360cac0e ran in turns with fb3f8a36 in the same way, on another such mach
 
 The median call in Rust now takes 21 to 25% longer than at fb3f8a36. The peaks are as before. The host was busy during fb3f8a36's third run, which may hide some cost.
 We did not trace the further 1.5 ms. Candidates are the checksum of workers' messages ([K26](K26.md)), the log's check of its room ([K28](K28.md)) and the count of events ([K7](K7.md)).
+
+## After mirrors
+
+Commit a4121090 ran in the same way. Every run passed its check. The host was busy during the first run of each commit.
+
+| cluster and load | figure | fb3f8a36 | a4121090 |
+|---|---|---|---|
+| the Rust sale | p50, ms | 9.9, 9.0, 9.0 | 12.0, 10.5, 10.1 |
+| | p99, ms | 27.7, 18.6, 18.9 | 23.1, 19.9, 19.7 |
+| | the store just afterwards, MiB | 715, 743, 709 | 1,321, 1,194, 1,047 |
+| Rust's `all-buy` | thousand commits a second | 674, 675, 725 | 606, 686, 657 |
+| the sale on three log replicas and Ceph | p50, ms | 11.0, 10.6, 10.4 | 11.9, 12.2, 12.5 |
+| | p99, ms | 25.1, 27.3, 21.2 | 24.8, 32.9, 34.5 |
+| the Python sale | p50, ms | 13.8, 10.7, 10.8 | 15.2, 13.8, 14.6 |
+| | p99, ms | 26.6, 15.8, 16.2 | 22.9, 112.6, 21.5 |
+| Python's `all-buy` | thousand commits a second | 277, 298, 304 | 214, 227, 217 |
+| | p99, ms | 223, 188, 184 | 242, 187, 707 |
+
+The store is two thirds larger, as expected of [mirrors](L33.md). Python's peak is now 27% lower. We did not trace that, or its two high p99s. The likeliest cause is the recording of each run for [K11](K11.md).
