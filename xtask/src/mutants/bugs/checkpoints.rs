@@ -9,7 +9,7 @@ pub(super) const AREA: Area =
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "an evicted worker deletes the snapshots of newer views",
-        edits: &[("snapshot/src/clean.rs", "name.view < oldest.view.number", "true")],
+        edits: &[("snapshot/src/clean.rs", "name.view < oldest.view", "true")],
     },
     Mutant {
         bug: "a checkpoint is announced before every part is stored",
