@@ -26,7 +26,8 @@ So a read that has lost its state may hold up the start of the next epoch for a 
 On two real workers, a read followed 700 keys that depend on its time, and then came to two of 64 entities of 3 MB that calls kept rewriting. Without holds, none of six such reads got an answer. With them five did, each from one state.
 That is one run of each, of a debug build at a load average of about 80. Another client's longest wait was 1.9 s and 1.6 s.
 
-The tests are `a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten`, which was expected to fail, and `a_stream_of_such_reads_holds_up_few_epochs`. The first no longer demands that the read adds no step.
+The tests are `a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten`, which was expected to fail, and `a_stream_of_such_reads_holds_up_few_epochs`. The first lets the read hold one epoch, for at most one step a key.
+`ordinary_reads_of_what_is_being_overwritten_add_no_step` and the two tests of long reads that need no hold demand that no step is added.
 The cost is that calls can wait for a second and one run of the read, for a tenth of the time. A step's summary has one more byte, so the protocol is 9. The simulator writes too little to cause a hold.
 
 **Still open.** Such a read gets `retry` if its own runs and round trips take over a second. A longer hold would only move that limit, and stop all calls for as long. `such_a_read_may_need_over_a_second` is expected to fail.

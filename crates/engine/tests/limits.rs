@@ -681,8 +681,12 @@ fn with_large_writes() -> Cluster {
 
 /// Sends a read of 60 keys, each found from the last.
 fn send_long_read(cluster: &mut Cluster, worker: usize, function: &str) {
+    send_read(cluster, worker, function, b"60");
+}
+
+fn send_read(cluster: &mut Cluster, worker: usize, function: &str, arguments: &[u8]) {
     let mut read = BatchWriter::new(GatewayId(0));
-    let call = Call { entity: "it", key: "root", function, arguments: b"60" };
+    let call = Call { entity: "it", key: "root", function, arguments };
     read.push(&Request { ticket: 9, id: "", action: Action::Run(call) });
     cluster.engines.engines[worker].read(&Batch::verify(read.finish().into()).unwrap(), |_| None);
 }
@@ -711,8 +715,29 @@ fn a_read_whose_keys_keep_changing_finishes_too() {
 fn a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten() {
     let mut cluster = with_large_writes();
     send_long_read(&mut cluster, 0, "wander_to_large");
-    assert_eq!((0..60).find_map(|_| overwrite(&mut cluster).1).expect("no reply"), "60");
+    let mut held = Vec::new();
+    let reply = (0..60).find_map(|epoch| {
+        let (steps, reply) = overwrite(&mut cluster);
+        held.extend((steps != 3).then_some((epoch, steps)));
+        reply
+    });
+    assert_eq!(reply.expect("no reply"), "60");
+    // It waits for its state to be dropped, and then adds at most a step for each of its 64 keys.
+    assert!(matches!(held[..], [(2.., ..=67)]), "calls waited in {held:?}");
     cluster.replay(3);
+}
+
+#[test]
+fn ordinary_reads_of_what_is_being_overwritten_add_no_step() {
+    let mut cluster = with_large_writes();
+    let mut replies = 0;
+    for epoch in 0..24 {
+        send_read(&mut cluster, epoch % 2, "wander_to_large", b"1");
+        let (steps, reply) = overwrite(&mut cluster);
+        assert_eq!(steps, 3, "calls waited for a read");
+        replies += usize::from(reply.inspect(|it| assert_eq!(it, "1")).is_some());
+    }
+    assert!(replies >= 12, "{replies}");
 }
 
 /// A known issue: see journal/bugs/K53.md.
