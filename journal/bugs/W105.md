@@ -12,4 +12,8 @@
 
 **Cost.** A client walks such an argument once more.
 
-**Limits.** Serde does not show a map's type under `#[serde(flatten)]`, so there only a `#[value]` is checked.
+**A second fix.** Serde does not show a map's type under `#[serde(flatten)]`, so such a map still arrived sorted. The client now goes by what the map does. If its keys are not sorted, it reads both forms of the JSON,
+and refuses the call if the map takes the order of the text 50 times in a row. A `HashMap` usually fails that at the first try.
+The test is `a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_change`. The first case and a flattened one are refused on real processes.
+
+A flattened map with a fixed hasher is refused too if its few keys all collide, since it then keeps their order as well.

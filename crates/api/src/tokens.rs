@@ -1,6 +1,8 @@
 //! A value as serde sees it, which says more than its stored form: `Some(None)` differs from `None`, a
 //! variant from a string, and a struct from a map.
 
+use std::collections::BTreeSet;
+
 use serde::de::value::Error as Failed;
 use serde::ser::{self, Serialize, Serializer};
 
@@ -89,7 +91,26 @@ pub fn ordered_keys(value: &(impl Serialize + ?Sized)) -> Vec<String> {
     all
 }
 
+/// The keys of each map in it that is flattened, in their order and quoted as in JSON. Serde hides the type of such a map.
+pub fn flattened_keys(value: &(impl Serialize + ?Sized)) -> BTreeSet<Vec<String>> {
+    let (mut all, mut open, mut follows) = (BTreeSet::new(), Vec::<Vec<String>>::new(), false);
+    let take = |token: Token| match token {
+        Token::Member(FLATTENED_KEY) => follows = true,
+        Token::Wrapper(_) => {}
+        Token::Text(key) | Token::Begin(Compound::Variant(key)) if std::mem::take(&mut follows) => {
+            open.last_mut().into_iter().for_each(|keys| keys.extend(serde_json::to_string(key)));
+            open.extend(matches!(token, Token::Begin(_)).then(Vec::new));
+        }
+        Token::Begin(_) => open.push(Vec::new()),
+        Token::End => all.extend(open.pop().filter(|keys| keys.len() > 1)),
+        _ => follows = false,
+    };
+    value.serialize(&mut Tokens(take, Mode::OrderedKeys)).ok();
+    all
+}
+
 const ORDERED_KEYS: Name = "$ordered keys";
+const FLATTENED_KEY: Name = "$flattened key";
 
 /// What takes the tokens, and which ones.
 struct Tokens<F>(F, Mode);
@@ -99,6 +120,7 @@ enum Mode {
     Stored,
     Json,
     /// As JSON, but each ordered map ends with a text of its keys, wrapped in [`ORDERED_KEYS`].
+    /// And [`FLATTENED_KEY`] comes before each key of a flattened map.
     OrderedKeys,
 }
 
@@ -288,7 +310,16 @@ contents! {
     SerializeTuple { serialize_element }
     SerializeTupleStruct { serialize_field }
     SerializeTupleVariant { serialize_field }
-    SerializeMap { serialize_key serialize_value }
+    SerializeMap { serialize_value } {
+        /// A struct's own member is named by a `str`. A map that is flattened into it lends its keys.
+        #[inline]
+        fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Walked {
+            if self.0.1 == Mode::OrderedKeys && std::any::type_name::<T>().starts_with('&') {
+                (self.0.0)(Token::Member(FLATTENED_KEY));
+            }
+            self.part(key)
+        }
+    }
     SerializeStruct {} { members!(); }
     SerializeStructVariant {} { members!(); }
 }

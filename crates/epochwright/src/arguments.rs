@@ -7,7 +7,7 @@
 use std::borrow::Borrow;
 
 use epochwright_api::canonical::Canonicalizer;
-use epochwright_api::tokens::ordered_keys;
+use epochwright_api::tokens::{flattened_keys, ordered_keys};
 use epochwright_engine::Stop;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -60,20 +60,37 @@ fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T
     is_same: fn(&T, &T) -> bool,
     json: &[u8],
 ) -> bool {
+    /// A hash map shows the orders of an ordered map so many times with a chance of under 1 in 10^15.
+    const READS: usize = 50;
     #[derive(Deserialize)]
     struct Object<Read> {
         it: Read,
     }
+    let (ordered, mut flattened) = (ordered_keys(value), flattened_keys(value));
+    flattened.retain(|keys| !keys.is_sorted());
+    if !proof.has_ordered_maps && ordered.is_empty() && flattened.is_empty() {
+        return false;
+    }
     let mut canonical = String::new();
     let object = format!(r#"{{"it":{}}}"#, String::from_utf8_lossy(json));
-    // That form also spells numbers in its own way, which leaves them equal. Only a declaration
-    // shows a map that is flattened.
-    Canonicalizer::default().write(&object, &mut canonical).is_ok()
-        && serde_json::from_str(&canonical).is_ok_and(|Object::<Read> { it }| {
-            proof.has_ordered_maps
-                && !is_same(value, it.borrow())
-                && digest_of_order(value) != digest_of_order(it.borrow())
-                || ordered_keys(value) != ordered_keys(it.borrow())
+    let read = |text: &str| serde_json::from_str(text).ok().map(|Object::<Read> { it }| it);
+    let written = Canonicalizer::default().write(&object, &mut canonical);
+    let Some(got) = written.ok().and_then(|_| read(&canonical)) else { return false };
+    // That form also spells numbers in its own way, which leaves them equal.
+    proof.has_ordered_maps
+        && !is_same(value, got.borrow())
+        && digest_of_order(value) != digest_of_order(got.borrow())
+        || ordered != ordered_keys(got.borrow())
+        // A flattened map has no type to go by. It is ordered if it always takes the order of the text.
+        || !flattened.is_empty() && (0..READS).all(|_| {
+            let keys = |text| read(text).map(|it| flattened_keys(it.borrow())).unwrap_or_default();
+            let (as_sent, as_sorted) = (keys(&object), keys(&canonical));
+            flattened.retain(|keys| {
+                let mut sorted = keys.clone();
+                sorted.sort_unstable();
+                as_sent.contains(keys) && !as_sorted.contains(keys) && as_sorted.contains(&sorted)
+            });
+            !flattened.is_empty()
         })
 }
 
@@ -110,7 +127,6 @@ impl Arguments {
         let json = self.write(label, &value);
         if (proof.has_ordered_maps || !proof.is_fully_declared)
             && Frame::if_running(|_| ()).is_none()
-            && (proof.has_ordered_maps || !ordered_keys(value).is_empty())
             && is_sorted_by_gateway::<T, Read>(value, proof, is_same, json)
         {
             self.change = Some(format!(

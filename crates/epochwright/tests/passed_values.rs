@@ -170,3 +170,48 @@ async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
     assert!(!matches!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(count)), Ok(Ok(_))));
     assert_eq!(kit.entity::<Show>("a").ask(), Ok(Some(2)));
 }
+
+#[cfg(feature = "indexmap")]
+#[test]
+fn a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_change() {
+    use std::collections::{BTreeMap, HashMap};
+
+    use indexmap::IndexMap;
+
+    #[derive(serde::Serialize, serde::Deserialize, PartialEq)]
+    pub struct Flat<Map> {
+        name: String,
+        #[serde(flatten)]
+        fans: Map,
+    }
+    type Queue = Flat<IndexMap<String, u8>>;
+    type Crowd = Flat<HashMap<String, u8>>;
+
+    #[entity]
+    pub struct Show;
+
+    #[functions]
+    impl Show {
+        pub fn first(&self, both: (Queue, Vec<Crowd>)) -> Option<String> {
+            both.0.fans.into_keys().next()
+        }
+
+        pub fn count(&self, sorted: Flat<BTreeMap<std::cmp::Reverse<String>, u8>>) -> usize {
+            sorted.fans.len()
+        }
+    }
+
+    fn flat<K: Clone, Map: FromIterator<(K, u8)>>(fans: [K; 2]) -> Flat<Map> {
+        Flat { name: "gate".into(), fans: fans.into_iter().zip(1..).collect() }
+    }
+    let kit = Kit::new(application!(Show));
+    let first = |fans: [&str; 2], crowds| {
+        let crowds = (0..crowds % 4).map(|_| flat(["bo", "cy"].map(String::from))).collect();
+        let send = || kit.entity::<Show>("a").first((flat(fans.map(String::from)), crowds));
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(send)).ok()?.ok()?
+    };
+    (0..200).for_each(|crowds| assert_eq!(first(["amy", "zed"], crowds).unwrap(), "amy"));
+    (0..4).for_each(|crowds| assert_eq!(first(["zed", "amy"], crowds), None));
+    let reversed = flat(["amy", "zed"].map(|it| std::cmp::Reverse(it.to_owned())));
+    assert_eq!(kit.entity::<Show>("a").count(reversed), Ok(2));
+}
