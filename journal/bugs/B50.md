@@ -12,4 +12,4 @@ A second review found that [W94](W94.md) had made `sum = !sum`, `!sum + 1` and `
 
 **Test.** `a_cast_of_bits_still_drops_some` in `crates/epochwright/tests/silent_changes.rs`.
 
-**Cost.** A cast is not checked if any branch of its operand is made of bits.
+**Cost.** If any branch of its operand is made of bits, a cast is [checked only if it is negative](W113.md).

@@ -353,7 +353,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W106](W106.md) | `import` ran a row twice after the IDs were numbered again | fixed |
 | [W107](W107.md) | The second of two records with one ID could win | fixed |
 | [W108](W108.md) | A purge missed the action that an `undo` had started | fixed |
-| [W113](W113.md) | Three casts of a plain amount are not checked | open |
+| [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | fixed |

@@ -19,4 +19,4 @@ A macro's arguments used to be split at every comma. So a cast after `collect::<
 
 **Cost.** More casts that drop bits on purpose now abort until they are masked. A macro that gives `as` a meaning of its own no longer compiles in a `#[functions]` block.
 
-**Limits.** The result of `>>` is still bits, as the guide says, even if it halves an amount. So is that of an `if` or a `match` of which one branch is.
+**Limits.** The result of `>>` is still bits, as the guide says, even if it halves an amount. Branches got [a stricter rule](W113.md) later.

@@ -24,6 +24,16 @@ pub fn checked_cast<S: 'static, T: 'static>(operand: S, cast: impl FnOnce(S) -> 
     result
 }
 
+/// For an operand that may be a random number or a hash, whose high bits may be dropped.
+#[inline]
+#[track_caller]
+pub fn checked_if_negative<S: 'static, T: 'static>(operand: S, cast: impl FnOnce(S) -> T) -> T {
+    match whole(&operand) {
+        Some((true, _)) => checked_cast(operand, cast),
+        _ => cast(operand),
+    }
+}
+
 /// Whether an integer is negative, and its absolute value.
 #[inline(always)]
 fn whole<T: 'static>(value: &T) -> Option<(bool, u128)> {

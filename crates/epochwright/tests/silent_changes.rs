@@ -1,6 +1,6 @@
 //! Values that Rust or JSON would change without a word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -179,6 +179,78 @@ impl Till {
         self.seed = (amount as u8).into();
     }
 
+    pub fn add_on_a_path(&mut self, way: u8, amount: i64) {
+        macro_rules! line {
+            ($name:expr => $cents:expr) => {
+                $cents
+            };
+        }
+        let (mut seats, mut changed) = (BTreeSet::new(), false);
+        let (mut due, mut drawn) = (amount, self.random() as i64);
+        match way {
+            0 => self.total = line!("credit" => amount as u64),
+            1 => changed |= seats.insert(amount as u64),
+            2 => self.total = 1 | [amount].map(|it| it as u64)[0],
+            3 => self.total = self.seed.wrapping_add(u64::max(amount as u64, 1)),
+            4 if amount == 0 => due = (self.random() & 63) as i64,
+            4 => self.total = due as u64,
+            5 => {
+                if amount == 0 {
+                    due = drawn;
+                } else {
+                    self.total = due as u64;
+                }
+            }
+            6 => self.total = (if amount == 0 { drawn } else { amount }) as u64,
+            7 => self.total = Some(amount).unwrap_or_else(|| drawn & 63) as u64,
+            8 => self.total = [drawn].iter().fold(amount, |sum, _| (sum as u64 / 2) as i64) as u64,
+            9 => self.total = Some(amount).map(|drawn| drawn).unwrap() as u64,
+            10 => {
+                (0..amount).for_each(|_| due ^= 1);
+                self.total = due as u64;
+            }
+            11 => {
+                for _ in 0..1 {
+                    drawn = amount;
+                    if amount != 0 {
+                        break;
+                    }
+                    drawn = self.random() as i64;
+                }
+                self.total = drawn as u64;
+            }
+            12 => {
+                std::mem::swap(&mut drawn, &mut due);
+                self.total = drawn as u64;
+            }
+            _ => {
+                if amount == 0 {
+                    due = drawn;
+                }
+                self.total = due as u64;
+            }
+        }
+        self.emit("changes", (changed, due));
+    }
+
+    pub fn pay_or_draw(&mut self, cents: Option<u64>) -> u32 {
+        cents.unwrap_or(self.random()) as u32
+    }
+
+    pub fn mix(&self, text: String, mut seed: u64, step: i64) -> [u32; 5] {
+        let (mut signed, mut seeded) = (0i32, seed);
+        for byte in text.bytes() {
+            signed = signed.wrapping_mul(31).wrapping_sub(byte.into());
+            seeded = (seeded ^ byte as u64).wrapping_mul(0x0100_0000_01b3);
+        }
+        if seed == 0 {
+            seed = self.random();
+        }
+        let packed = ((step as u64) << 32) | step as u32 as u64;
+        let turned = seed ^ (step as u64).rotate_left(7);
+        [signed as u32, seeded as u32, seed as u32, packed as u32, turned as u32]
+    }
+
     /// Its macros' arguments are rewritten, and must still compile.
     pub fn describe(&self, amounts: Vec<i64>) -> Value {
         let (first, wide) = (amounts[0], vec![0u8; amounts.len() as u8 as usize]);
@@ -326,6 +398,27 @@ fn bits_nearby_do_not_turn_off_the_check_of_a_cast() {
     let kit = Kit::new(application!(Till));
     let add = |way, amount| kit.entity::<Till>("a").add_near_bits(way, amount).is_ok();
     assert_eq!(Vec::from_iter((0..14).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
+}
+
+#[test]
+fn bits_on_another_path_do_not_turn_off_the_check_of_a_cast() {
+    let kit = Kit::new(application!(Till));
+    let add = |way, amount| kit.entity::<Till>("a").add_on_a_path(way, amount).is_ok();
+    assert_eq!(Vec::from_iter((0..14).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
+}
+
+#[test]
+fn a_hash_may_be_built_in_a_loop_and_from_negative_numbers() {
+    let mixed = Kit::new(application!(Till)).entity::<Till>("a").mix("abc".into(), 0, -1).unwrap();
+    assert_eq!((mixed[0].cast_signed(), mixed[3]), (-96354, u32::MAX));
+}
+
+/// A known issue: see journal/bugs/W113.md.
+#[test]
+#[should_panic = "it committed"]
+fn a_large_amount_that_may_have_been_random_aborts_too() {
+    let kit = Kit::new(application!(Till));
+    kit.entity::<Till>("a").pay_or_draw(Some(1 << 32)).expect_err("it committed");
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Makes `as` abort the transaction if an integer does not fit its new type. No setting of the compiler does.
 //!
-//! Some casts drop bits on purpose. So one is left as it is if its operand is [made of bits](Casts::is_bits).
+//! Some casts drop bits on purpose. So one is left as it is if its operand is [made of bits](Casts::content) on
+//! every path, or if it is [itself mixed into bits](Casts::visit_mixed). If only some paths give bits, the operand
+//! must not be negative, which no random number is.
 //! In doubt a cast is checked, since an abort is noticed and a wrapped amount is not.
 
 use std::collections::BTreeMap;
@@ -29,122 +31,242 @@ pub(crate) fn check(body: &mut syn::Block) {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Content {
+    /// No call can choose it. A hash often starts as one.
+    Constant,
     Number,
     Bits,
     /// The result of a `!`.
     Inverted,
+    /// Bits on some paths, and a number on others.
+    Either,
+}
+
+impl Content {
+    /// What is known of a value that may be this or the other.
+    fn or(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Constant, it) | (it, Self::Constant) => it,
+            _ if self == other => self,
+            _ => Self::Either,
+        }
+    }
+
+    fn has_bits(self) -> bool {
+        !matches!(self, Self::Constant | Self::Number)
+    }
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Known {
+    /// What each variable in scope holds. A later one shadows an earlier.
+    names: Vec<(String, Content)>,
+    /// The same for parameters and fields.
+    others: BTreeMap<String, Content>,
+}
+
+#[derive(Clone)]
+enum Place {
+    Variable(usize),
+    Other(String),
+}
+
+impl Known {
+    fn place(&self, expression: &Expr) -> Place {
+        let name = expression.to_token_stream().to_string();
+        self.names.iter().rposition(|it| it.0 == name).map_or(Place::Other(name), Place::Variable)
+    }
+
+    fn get(&self, expression: &Expr) -> Content {
+        match self.place(expression) {
+            Place::Variable(index) => self.names[index].1,
+            Place::Other(name) => *self.others.get(&name).unwrap_or(&Content::Number),
+        }
+    }
+
+    /// Does nothing to a variable that has left the scope.
+    fn change(&mut self, place: Place, change: impl FnOnce(Content) -> Content) {
+        let content = match place {
+            Place::Variable(index) => self.names.get_mut(index).map(|it| &mut it.1),
+            Place::Other(name) => Some(self.others.entry(name).or_insert(Content::Number)),
+        };
+        if let Some(content) = content {
+            *content = change(*content);
+        }
+    }
 }
 
 #[derive(Default)]
 struct Casts {
-    /// What each variable in scope was last given. A later one shadows an earlier.
-    names: Vec<(String, Content)>,
-    /// The same for parameters and fields.
-    others: BTreeMap<String, Content>,
+    known: Known,
+    /// Every assignment so far.
+    given: Vec<(Place, Content)>,
     rewrites: bool,
 }
 
 impl Casts {
-    /// Whether it is random, a hash, or the result of a bitwise operator or of wrapping arithmetic.
-    fn is_bits(&self, expression: &Expr) -> bool {
+    /// Bits are random, a hash, or the result of a bitwise operator or of wrapping arithmetic.
+    fn content(&self, expression: &Expr) -> Content {
+        use Content::*;
+        let bits_if = |has_them| if has_them { Bits } else { Number };
         match expression {
-            _ if is_condition(expression) || is_constant(expression) => false,
-            Expr::Binary(it) => self.gives_bits(&it.left, it.op, &it.right),
-            Expr::MethodCall(it) => {
-                let gives_bits =
-                    |it: &Expr| matches!(it, Expr::Closure(it) if self.is_bits(&it.body));
-                let name = it.method.to_string();
-                let maps = name.split('_').any(|word| MAPPINGS.contains(&word));
-                let keeps = KEEPING.split(' ').any(|word| name.split('_').next() == Some(word));
-                is_source(&it.method)
-                    || keeps && self.is_bits(&it.receiver)
-                    || ["or", "unwrap_or", "map_or"].contains(&&*name)
-                        && it.args.first().is_some_and(|it| self.is_bits(it))
-                    || maps && it.args.iter().any(gives_bits)
-            }
-            Expr::Block(it) => self.ends_in_bits(&it.block),
+            _ if is_constant(expression) => Constant,
+            _ if is_condition(expression) => Number,
+            Expr::Binary(it) => self.result(&it.left, it.op, &it.right),
+            Expr::MethodCall(it) => self.returned(it),
+            Expr::Block(it) => self.end_of(&it.block),
             Expr::If(it) => {
-                self.ends_in_bits(&it.then_branch)
-                    || it.else_branch.iter().any(|(_, it)| self.is_bits(it))
+                let mut then = self.inside([]);
+                then.visit_expr_mut(&mut it.cond.clone());
+                let other = it.else_branch.as_ref().map_or(Number, |(_, it)| self.content(it));
+                then.end_of(&it.then_branch).or(other)
             }
-            Expr::Match(it) => it.arms.iter().any(|it| self.is_bits(&it.body)),
-            Expr::Try(it) => self.is_bits(&it.expr),
-            Expr::Array(it) => it.elems.iter().any(|it| self.is_bits(it)),
-            Expr::Index(it) => self.is_bits(&it.expr),
-            Expr::Reference(it) => self.is_bits(&it.expr),
-            Expr::Call(it) => {
-                matches!(&*it.func, Expr::Path(it) if it.path.segments.iter().any(|it| is_source(&it.ident)))
+            Expr::Match(it) => {
+                let arms = it.arms.iter().map(|it| self.inside([&it.pat]).content(&it.body));
+                arms.fold(Constant, Content::or)
             }
+            // Its elements can change without an assignment to it.
+            Expr::Array(it) => {
+                let all = it.elems.iter().map(|it| self.content(it)).fold(Constant, Content::or);
+                if all.has_bits() { all } else { Number }
+            }
+            Expr::Call(it) => bits_if(
+                matches!(&*it.func, Expr::Path(it) if it.path.segments.iter().any(|it| is_source(&it.ident))),
+            ),
             Expr::Path(_) | Expr::Field(_) => {
                 let name = expression.to_token_stream().to_string();
-                self.last_given(expression) == Content::Bits
-                    || name
-                        .rsplit([' ', '_', '.'])
-                        .next()
-                        .is_some_and(|it| SOURCE_WORDS.contains(&it))
+                match name.rsplit([' ', '_', '.']).next() {
+                    Some(word) if SOURCE_WORDS.contains(&word) => Bits,
+                    _ => self.known.get(expression),
+                }
             }
-            Expr::Cast(it) => matches!(*it.ty, Type::Ptr(_)) || self.is_bits(&it.expr),
-            Expr::Group(it) => self.is_bits(&it.expr),
-            Expr::Paren(it) => self.is_bits(&it.expr),
-            Expr::Unary(it) => self.is_bits(&it.expr),
-            _ => false,
-        }
-    }
-
-    /// Arithmetic with any other number may give an amount, and `<<` multiplies.
-    fn gives_bits(&self, left: &Expr, operator: BinOp, right: &Expr) -> bool {
-        use BinOp::*;
-        let has_bits = |it| self.content(it) != Content::Number;
-        match operator {
-            Shr(_) | BitXor(_) | BitAnd(_) | BitOr(_) => true,
-            ShrAssign(_) | BitXorAssign(_) | BitAndAssign(_) | BitOrAssign(_) => true,
-            Shl(_) | ShlAssign(_) | Div(_) | DivAssign(_) => has_bits(left),
-            Add(_) | AddAssign(_) | Mul(_) | MulAssign(_) => match [left, right].map(has_bits) {
-                [true, has_right] => has_right || is_constant(right),
-                [false, has_right] => has_right && is_constant(left),
+            Expr::Cast(it) if matches!(*it.ty, Type::Ptr(_)) => Bits,
+            Expr::Cast(it) => self.passed_on(&it.expr),
+            Expr::Group(it) => self.content(&it.expr),
+            Expr::Index(it) => self.passed_on(&it.expr),
+            Expr::Paren(it) => self.content(&it.expr),
+            Expr::Reference(it) => self.passed_on(&it.expr),
+            Expr::Try(it) => self.passed_on(&it.expr),
+            Expr::Unary(it) => match self.passed_on(&it.expr) {
+                Bits => Bits,
+                _ if matches!(it.op, syn::UnOp::Not(_)) => Inverted,
+                other => other,
             },
-            _ => false,
+            _ => Number,
         }
-    }
-
-    fn content(&self, expression: &Expr) -> Content {
-        match self.is_bits(expression) {
-            true => Content::Bits,
-            false if self.is_inverted(expression) => Content::Inverted,
-            false => Content::Number,
-        }
-    }
-
-    fn last_given(&self, place: &Expr) -> Content {
-        let name = place.to_token_stream().to_string();
-        let variable = self.names.iter().rfind(|it| it.0 == name).map(|it| &it.1);
-        *variable.or(self.others.get(&name)).unwrap_or(&Content::Number)
-    }
-
-    fn give(&mut self, name: String, content: Content) {
-        match self.names.iter_mut().rfind(|it| it.0 == name) {
-            Some(known) => known.1 = content,
-            None => _ = self.others.insert(name, content),
-        }
-    }
-
-    fn in_scope(&mut self, visit: impl FnOnce(&mut Self)) {
-        let outer = self.names.len();
-        visit(self);
-        self.names.truncate(outer);
-    }
-
-    fn ends_in_bits(&self, block: &syn::Block) -> bool {
-        matches!(block.stmts.last(), Some(syn::Stmt::Expr(last, None)) if self.is_bits(last))
     }
 
     /// A `!` may be a condition's, unless arithmetic takes it as it is.
-    fn is_inverted(&self, expression: &Expr) -> bool {
-        match expression {
-            Expr::Paren(it) => self.is_inverted(&it.expr),
-            Expr::Path(_) | Expr::Field(_) => self.last_given(expression) == Content::Inverted,
-            Expr::Unary(it) => matches!(it.op, syn::UnOp::Not(_)),
-            _ => false,
+    fn passed_on(&self, expression: &Expr) -> Content {
+        match self.content(expression) {
+            Content::Constant | Content::Inverted => Content::Number,
+            other => other,
+        }
+    }
+
+    fn returned(&self, call: &syn::ExprMethodCall) -> Content {
+        if is_source(&call.method) {
+            return Content::Bits;
+        }
+        let name = call.method.to_string();
+        let has = |words: &[&str]| name.split('_').any(|word| words.contains(&word));
+        let keeps = KEEPING.split(' ').any(|word| name.split('_').next() == Some(word));
+        let results = call.args.iter().filter_map(|argument| match argument {
+            Expr::Closure(it) => {
+                has(&MAPPINGS).then(|| self.inside(&it.inputs).passed_on(&it.body))
+            }
+            default => has(&["or"]).then(|| self.content(default)),
+        });
+        let all = results.chain(keeps.then(|| self.passed_on(&call.receiver))).reduce(Content::or);
+        all.filter(|it| matches!(it, Content::Bits | Content::Either)).unwrap_or(Content::Number)
+    }
+
+    /// Arithmetic with any other number may give an amount, and `<<` multiplies.
+    fn result(&self, left: &Expr, operator: BinOp, right: &Expr) -> Content {
+        use BinOp::*;
+        let operand = |it| match self.content(it) {
+            Content::Inverted => Content::Bits,
+            Content::Constant if !is_constant(it) => Content::Number,
+            other => other,
+        };
+        let content = match operator {
+            Shr(_) | BitXor(_) | BitAnd(_) | BitOr(_) => Content::Bits,
+            ShrAssign(_) | BitXorAssign(_) | BitAndAssign(_) | BitOrAssign(_) => Content::Bits,
+            Shl(_) | ShlAssign(_) | Div(_) | DivAssign(_) => operand(left),
+            Add(_) | AddAssign(_) | Mul(_) | MulAssign(_) => match [left, right].map(operand) {
+                [Content::Number, _] | [_, Content::Number] => Content::Number,
+                [left, right] => left.or(right),
+            },
+            _ => Content::Number,
+        };
+        if content.has_bits() { content } else { Content::Number }
+    }
+
+    /// A copy that only looks, and in which the patterns' variables hide the outer ones.
+    fn inside<'a>(&self, patterns: impl IntoIterator<Item = &'a Pat>) -> Self {
+        let mut inside = Self { known: self.known.clone(), ..Self::default() };
+        patterns.into_iter().for_each(|it| inside.visit_pat_mut(&mut it.clone()));
+        inside
+    }
+
+    fn end_of(&self, block: &syn::Block) -> Content {
+        let Some((syn::Stmt::Expr(last, None), before)) = block.stmts.split_last() else {
+            return Content::Number;
+        };
+        let mut inside = self.inside([]);
+        before.iter().for_each(|it| inside.visit_stmt_mut(&mut it.clone()));
+        inside.content(last)
+    }
+
+    fn give(&mut self, place: Place, content: Content) {
+        self.known.change(place.clone(), |_| content);
+        self.given.push((place, content));
+    }
+
+    /// Visits one of several branches, which the next does not see.
+    fn branch(&mut self, visit: impl FnOnce(&mut Self)) {
+        let before = self.known.clone();
+        visit(self);
+        self.known = before;
+    }
+
+    /// Visits code of which any part may be left out. Afterwards a variable may hold what it held before, or
+    /// anything that it was given there.
+    fn sometimes(&mut self, visit: impl FnOnce(&mut Self)) {
+        let start = self.given.len();
+        self.branch(visit);
+        for (place, given) in &self.given[start..] {
+            self.known.change(place.clone(), |it| it.or(*given));
+        }
+    }
+
+    /// The same for code that may also run again, and then finds what it has left.
+    fn repeatedly(&mut self, mut visit: impl FnMut(&mut Self)) {
+        let (rewrites, mut before) = (std::mem::take(&mut self.rewrites), None);
+        while rewrites && before.replace(self.known.clone()).as_ref() != Some(&self.known) {
+            self.sometimes(&mut visit);
+        }
+        self.rewrites = rewrites;
+        self.sometimes(visit);
+    }
+
+    /// Visits an operand that is taken as bits. Its cast may make a negative number unsigned, also below
+    /// operators that only move bits. Anything else in it, such as a call's argument, is checked as usual.
+    fn visit_mixed(&mut self, operand: &mut Expr) {
+        use BinOp::*;
+        match operand {
+            Expr::Binary(it) if matches!(it.op, Add(_) | Sub(_) | Mul(_) | Shl(_) | Shr(_)) => {
+                self.visit_mixed(&mut it.left);
+                self.visit_mixed(&mut it.right);
+            }
+            Expr::MethodCall(it) if is_source(&it.method) && !mixes_bits(&it.method) => {
+                self.visit_mixed(&mut it.receiver);
+                it.args.iter_mut().for_each(|it| self.visit_expr_mut(it));
+            }
+            Expr::Cast(it) => self.visit_mixed(&mut it.expr),
+            Expr::Group(it) => self.visit_mixed(&mut it.expr),
+            Expr::Paren(it) => self.visit_mixed(&mut it.expr),
+            Expr::Unary(it) => self.visit_mixed(&mut it.expr),
+            other => self.visit_expr_mut(other),
         }
     }
 
@@ -162,10 +284,9 @@ impl Casts {
         }
     }
 
-    fn bind(&mut self, pattern: &mut Pat, value: &Expr) {
-        let parts = self.parts(pattern, value);
+    fn bind(&mut self, pattern: &mut Pat, parts: Vec<(String, Content)>) {
         self.visit_pat_mut(pattern);
-        self.names.extend(parts);
+        self.known.names.extend(parts);
     }
 }
 
@@ -198,21 +319,9 @@ fn is_assignment(operator: BinOp) -> bool {
     text.ends_with('=') && !["==", "!=", "<=", ">="].contains(&&*text)
 }
 
-/// Whether it takes its operands as bits, so that a negative one may become unsigned.
-fn mixes_bits(expression: &Expr) -> bool {
-    match expression {
-        _ if is_condition(expression) => false,
-        Expr::Binary(it) => matches!(
-            it.op,
-            BinOp::BitXor(_)
-                | BinOp::BitXorAssign(_)
-                | BinOp::BitAnd(_)
-                | BinOp::BitOr(_)
-                | BinOp::BitOrAssign(_)
-        ),
-        Expr::MethodCall(it) => it.method.to_string().starts_with("wrapping_"),
-        _ => false,
-    }
+/// Whether a method of this name takes its operands as bits, so that a negative one may become unsigned.
+fn mixes_bits(method: &Ident) -> bool {
+    method.to_string().starts_with("wrapping_")
 }
 
 /// Whether the compiler may have to evaluate it. It then depends on no call.
@@ -242,86 +351,124 @@ fn may_be_integer(ty: &Type) -> bool {
 
 impl VisitMut for Casts {
     fn visit_expr_mut(&mut self, expression: &mut Expr) {
-        let is_checked = match expression {
-            Expr::Const(_) => return,
-            Expr::Repeat(it) => return self.visit_expr_mut(&mut it.expr),
-            Expr::Cast(it) => {
-                may_be_integer(&it.ty)
-                    && !is_constant(&it.expr)
-                    && !self.is_bits(&it.expr)
-                    && !self.is_inverted(&it.expr)
+        let check = match &*expression {
+            Expr::Cast(it) if self.rewrites && may_be_integer(&it.ty) && !is_constant(&it.expr) => {
+                match self.content(&it.expr) {
+                    Content::Constant | Content::Number => Some("checked_cast"),
+                    Content::Either => Some("checked_if_negative"),
+                    Content::Bits | Content::Inverted => None,
+                }
             }
-            _ => false,
+            _ => None,
         };
         let given = match &*expression {
             Expr::Assign(it) => Some((&it.left, self.content(&it.right))),
             Expr::Binary(it) if is_assignment(it.op) => Some((&it.left, self.content(expression))),
+            Expr::Reference(it) if it.mutability.is_some() => {
+                Some((&it.expr, self.known.get(&it.expr).or(Content::Number)))
+            }
             _ => None,
         };
-        let given = given.map(|(place, content)| (place.to_token_stream().to_string(), content));
-        let rewrites = std::mem::take(&mut self.rewrites);
-        // A loop may shift a variable after it has cast it.
-        if rewrites && matches!(expression, Expr::ForLoop(_) | Expr::Loop(_) | Expr::While(_)) {
-            self.in_scope(|casts| visit_mut::visit_expr_mut(casts, expression));
-        }
-        self.rewrites = rewrites && !mixes_bits(expression);
+        let given = given.map(|(place, content)| (self.known.place(place), content));
         match expression {
-            Expr::Closure(_) | Expr::ForLoop(_) | Expr::If(_) | Expr::While(_) => {
-                self.in_scope(|casts| visit_mut::visit_expr_mut(casts, expression));
+            Expr::Const(_) => {}
+            Expr::Repeat(it) => self.visit_expr_mut(&mut it.expr),
+            Expr::Closure(_) | Expr::Loop(_) | Expr::While(_) => {
+                self.repeatedly(|casts| visit_mut::visit_expr_mut(casts, expression));
+            }
+            Expr::If(_) | Expr::Match(_) | Expr::Block(syn::ExprBlock { label: Some(_), .. }) => {
+                self.sometimes(|casts| visit_mut::visit_expr_mut(casts, expression));
+            }
+            _ if is_condition(expression) => visit_mut::visit_expr_mut(self, expression),
+            Expr::Binary(it)
+                if it.op.to_token_stream().to_string().starts_with(['&', '|', '^']) =>
+            {
+                self.visit_mixed(&mut it.left);
+                self.visit_mixed(&mut it.right);
             }
             _ => visit_mut::visit_expr_mut(self, expression),
         }
-        self.rewrites = rewrites;
-        given.into_iter().for_each(|(name, content)| self.give(name, content));
-        let (true, Expr::Cast(ExprCast { expr, as_token, ty, .. })) =
-            (is_checked && self.rewrites, &*expression)
+        given.into_iter().for_each(|(place, content)| self.give(place, content));
+        let (Some(check), Expr::Cast(ExprCast { expr, as_token, ty, .. })) = (check, &*expression)
         else {
             return;
         };
         let (span, name) = (as_token.span, Ident::new("operand", Span::mixed_site()));
+        let check = Ident::new(check, span);
         let operand = if let Expr::Paren(it) = &**expr { &it.expr } else { expr };
         *expression = syn::parse_quote_spanned! {span=>
-            ::epochwright::glue::checked_cast(#operand, |#name| #name as #ty)
+            ::epochwright::glue::#check(#operand, |#name| #name as #ty)
         };
     }
 
-    /// A closure of an iterator over bits gets bits, as a loop over one does.
+    /// A closure of an iterator over bits gets bits in its last parameter, as a loop over one does.
     fn visit_expr_method_call_mut(&mut self, call: &mut syn::ExprMethodCall) {
+        if mixes_bits(&call.method) {
+            self.visit_mixed(&mut call.receiver);
+            return call.args.iter_mut().for_each(|it| self.visit_mixed(it));
+        }
+        let item = |argument: &Expr| match argument {
+            Expr::Closure(it) => it.inputs.last().map(|it| self.parts(it, &call.receiver)),
+            _ => None,
+        };
+        let items = Vec::from_iter(call.args.iter().map(item));
         self.visit_expr_mut(&mut call.receiver);
-        for argument in &mut call.args {
-            self.in_scope(|casts| match argument {
-                Expr::Closure(closure) => {
-                    closure.inputs.iter_mut().for_each(|it| casts.bind(it, &call.receiver));
+        for (argument, item) in call.args.iter_mut().zip(items) {
+            match (argument, item) {
+                (Expr::Closure(closure), Some(item)) => self.repeatedly(|casts| {
+                    closure.inputs.iter_mut().for_each(|it| casts.visit_pat_mut(it));
+                    casts.known.names.extend(item.clone());
                     casts.visit_expr_mut(&mut closure.body);
-                }
-                other => casts.visit_expr_mut(other),
-            });
+                }),
+                (other, _) => self.visit_expr_mut(other),
+            }
         }
     }
 
     fn visit_expr_for_loop_mut(&mut self, each: &mut syn::ExprForLoop) {
+        let item = self.parts(&each.pat, &each.expr);
         self.visit_expr_mut(&mut each.expr);
-        self.bind(&mut each.pat, &each.expr);
-        self.visit_block_mut(&mut each.body);
+        self.repeatedly(|casts| {
+            casts.bind(&mut each.pat, item.clone());
+            casts.visit_block_mut(&mut each.body);
+        });
+    }
+
+    fn visit_expr_if_mut(&mut self, choice: &mut syn::ExprIf) {
+        let outer = self.known.names.len();
+        self.visit_expr_mut(&mut choice.cond);
+        self.branch(|casts| casts.visit_block_mut(&mut choice.then_branch));
+        self.known.names.truncate(outer);
+        choice.else_branch.iter_mut().for_each(|(_, it)| self.visit_expr_mut(it));
+    }
+
+    /// Its variables are not yet in scope in its value.
+    fn visit_expr_let_mut(&mut self, test: &mut syn::ExprLet) {
+        self.visit_expr_mut(&mut test.expr);
+        self.visit_pat_mut(&mut test.pat);
     }
 
     fn visit_local_mut(&mut self, local: &mut syn::Local) {
         let Some(init) = &mut local.init else { return self.visit_pat_mut(&mut local.pat) };
-        self.visit_local_init_mut(init);
-        self.bind(&mut local.pat, &init.expr);
+        let parts = self.parts(&local.pat, &init.expr);
+        self.visit_expr_mut(&mut init.expr);
+        init.diverge.iter_mut().for_each(|(_, it)| self.branch(|casts| casts.visit_expr_mut(it)));
+        self.bind(&mut local.pat, parts);
     }
 
     fn visit_pat_ident_mut(&mut self, pattern: &mut syn::PatIdent) {
-        self.names.push((pattern.ident.to_string(), Content::Number));
+        self.known.names.push((pattern.ident.to_string(), Content::Number));
         visit_mut::visit_pat_ident_mut(self, pattern);
     }
 
     fn visit_block_mut(&mut self, block: &mut syn::Block) {
-        self.in_scope(|casts| visit_mut::visit_block_mut(casts, block));
+        let outer = self.known.names.len();
+        visit_mut::visit_block_mut(self, block);
+        self.known.names.truncate(outer);
     }
 
     fn visit_arm_mut(&mut self, arm: &mut syn::Arm) {
-        self.in_scope(|casts| visit_mut::visit_arm_mut(casts, arm));
+        self.branch(|casts| visit_mut::visit_arm_mut(casts, arm));
     }
 
     fn visit_macro_mut(&mut self, call: &mut syn::Macro) {
