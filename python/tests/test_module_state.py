@@ -112,6 +112,19 @@ def test_a_change_lasts_as_long_as_its_function(run: Run, change: str, show: str
     assert run(show=show) == before
 
 
+def once(code: str) -> str:
+    """As a set-up on first use does, it leaves the change out of its function's second run."""
+    return f"if 'DONE' not in TAXES: TAXES['DONE'] = 1; exec({code!r}, globals(), locals())"
+
+
+@pytest.mark.parametrize(("change", "show"), CHANGES.items())
+def test_and_no_longer_if_its_call_commits(run: Run, change: str, show: str) -> None:
+    before = run(show=show)
+    views = f"repr({show}), Script('a').run('', {show!r}), repr({show})"
+    first, callee, last = ast.literal_eval(run(once(change), views))
+    assert first == last != before == callee == run(show=show)
+
+
 @pytest.mark.parametrize(("change", "show"), SOURCES.items())
 def test_drawing_from_a_shared_source_aborts(run: Run, change: str, show: str) -> None:
     before = run(show=show)
@@ -131,6 +144,7 @@ def test_a_loop_over_a_defaultdict_skips_nothing_when_its_callees_read_that(run:
 def test_a_loop_over_what_was_filled_in_survives_its_calls(run: Run, fill: str, count: int) -> None:
     loop = f"sum(1 for _ in {fill.partition('.')[0]} if Script('a').run('', '0'))"
     assert pytest.raises(Aborted, run, f"{fill}; raise Abort(str({loop}))").value.code == str(count)
+    assert run(once(fill), loop) == str(count)
 
 
 @pytest.mark.parametrize("fill", ["RATES.update(x=1)", "RECENT.update(c=3)", "QUEUE.append(0)"])
