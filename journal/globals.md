@@ -108,7 +108,7 @@ Seconds for 10,000 calls from one Python client, in a debug build on a busy mach
 
 ## Other code that changes modules
 
-- **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile.
+- **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile, so [both may run the same set-up](bugs/W119.md).
 - **A thread** of the application owns whatever changes between two functions, and that is no longer watched. A change during a function may be the thread's too.
   At first a change aborted unless a thread might have run, and the scheduler so decided whether a call committed. Beside a thread, a change is now undone only if its function has never waited.
 - **The test kit** undoes changes in only one of its two other processes. Tests use globals for mocks and spies, so their own process is left alone. An outcome that depends on a change then differs between the two, and fails the test.

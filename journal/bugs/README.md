@@ -164,6 +164,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W109](W109.md) | A set-up of a `dateutil` object was undone in part | fixed |
 | [W110](W110.md) | An aborted call's change stayed beside a `NamedTuple` | fixed |
 | [W111](W111.md) | One harmless call ended the check for global counters | fixed |
+| [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
+| [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 
 ## Security
 

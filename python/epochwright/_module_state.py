@@ -18,6 +18,10 @@ from ._shared_objects import Search, outliving
 
 #: A worker sets it for its own restart, once a function has changed a large table's row.
 COMPARE_ALL_VARIABLE = "EPOCHWRIGHT_OWN_COMPARE_ALL"
+#: An application may have a logger for each key, and comparing all those would slow every call.
+_MAX_LOGGERS = 200
+#: Each with what was undone, and with the contents that this went back to.
+_SetAside = list[tuple[Change, Saved, object]]
 
 
 class Keeper:
@@ -26,6 +30,7 @@ class Keeper:
         self._saved: tuple[list[Saved], list[Saved]] = [], []
         self._search = Search(self._watch)
         self._reported: set[str] = set()
+        self._loggers = 0
 
     def keep(self, changed: list[int]) -> None:
         """Takes the present state as loaded, after an import."""
@@ -34,24 +39,50 @@ class Keeper:
             self._search.add_parts(saved)
         self._search.add_new_modules()
         self._search.run()
+        self.watch_this_thread()
 
     def watch_this_thread(self) -> None:
         self._search.add_this_thread()
         self._search.run()
 
-    def watch_loggers(self, method: str, attribute: str) -> None:
-        """Watches what a logger's method adds to, from when a function first calls it."""
-        original = getattr(logging.Logger, method)
+    def watch_loggers(self) -> None:
+        """Watches a logger from when a function first asks for it, since no module need hold it."""
+        original = logging.Manager.getLogger
 
-        def watch(target: object) -> None:
-            self._search.add_object(target, f"Logger.{attribute}")
-            self._search.run()
+        @functools.wraps(original)
+        def get_and_watch(manager: logging.Manager, name: str) -> logging.Logger:
+            logger = original(manager, name)
+            if _native.is_running() and not self._search.has_seen(logger):
+                _native.call_apart(self._watch_logger, logger)
+            return logger
+
+        logging.Manager.getLogger = get_and_watch  # type: ignore[method-assign,assignment]
+        self._search.add_object(logging.root, "Logger")
+        # A logger that is set up on first use is set up again in each call.
+        self._watch_additions("addHandler", "handlers")
+        self._watch_additions("addFilter", "filters")
+
+    def _watch_logger(self, logger: logging.Logger) -> None:
+        self._loggers += 1
+        if self._loggers <= _MAX_LOGGERS:
+            self._watch_object(logger, "Logger")
+        else:
+            for name in "getLogger", "getChild":
+                self._search.reach.add_unwatched(name)
+
+    def _watch_object(self, target: object, name: str) -> None:
+        self._search.add_object(target, name)
+        self._search.run()
+
+    def _watch_additions(self, method: str, attribute: str) -> None:
+        """Watches what a logger's method adds to, from when a function first calls it."""
+        original, name = getattr(logging.Logger, method), f"Logger.{attribute}"
 
         @functools.wraps(original)
         def watch_and_call(instance: logging.Logger, /, *args: Any, **kwargs: Any) -> Any:
             # One that a function has made for itself ends with that function.
             if _native.is_running() and (instance.parent or instance is logging.root):
-                _native.call_apart(watch, getattr(instance, attribute))
+                _native.call_apart(self._watch_object, getattr(instance, attribute), name)
             return original(instance, *args, **kwargs)
 
         setattr(logging.Logger, method, watch_and_call)
@@ -95,17 +126,20 @@ class Keeper:
             os.putenv(COMPARE_ALL_VARIABLE, "1")
         return has_changed
 
-    def set_aside(self, changed: list[int]) -> list[Change]:
+    def set_aside(self, changed: list[int]) -> _SetAside:
         changes = []
         # A key's own parts come first, since its hash may depend on them.
         for saved in map(self._find, reversed(changed)):
-            changes.append(saved.undo())
+            if change := saved.undo():
+                changes.append((change, saved, saved.contents))
             _native.renew_stamp(saved.number, saved.stamped(), saved.part)
-        return [it for it in reversed(changes) if it]
+        return changes[::-1]
 
-    def bring_back(self, changes: list[Change]) -> None:
-        for change in changes:
+    def bring_back(self, changes: _SetAside) -> bool:
+        """Returns whether an import has meanwhile changed a sequence that it has changed too."""
+        for change, _, _ in changes:
             change.redo()
+        return any(it.is_sequence and it.contents is not earlier for _, it, earlier in changes)
 
     def undo(self, changed: list[int]) -> str | None:
         """Returns why the function must abort, if it must."""
@@ -114,7 +148,7 @@ class Keeper:
             return outliving(min(sources))
         # Merely reading a `defaultdict` adds to it.
         if not all(isinstance(self._find(it).target, defaultdict) for it in changed):
-            for change in changes:
+            for change, _, _ in changes:
                 self._warn(
                     f"a change to `{change.name}` ends with its function; keep what must last "
                     "in fields, and fill a table while its module loads"
@@ -141,9 +175,7 @@ class Keeper:
 @functools.cache
 def _keeper() -> Keeper:
     keeper = Keeper()
-    # A logger that is set up on first use is set up again in each call.
-    keeper.watch_loggers("addHandler", "handlers")
-    keeper.watch_loggers("addFilter", "filters")
+    keeper.watch_loggers()
     return keeper
 
 

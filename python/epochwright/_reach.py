@@ -29,7 +29,8 @@ STATELESS = frozenset(
 _SETTERS = (
     *({"sys", "modules"}, {"structlog", "configure"}, {"logger", "configure"}, {"setLevel"}),
     *({"register_dialect"}, {"codecs", "register"}, {"setfirstweekday"}, {"DefaultContext"}),
-    *({"current_thread"}, {"main_thread"}, {"addLevelName"}, {"uses_netloc"}),
+    *({"current_thread"}, {"main_thread"}, {"addLevelName"}, {"uses_netloc"}, {"sys", "path"}),
+    {"_value2member_map_", "__new__"},
 )
 #: With these, code can reach what it does not name.
 _REFLECTION = """

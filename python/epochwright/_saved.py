@@ -44,6 +44,8 @@ class Saved:
     part: ClassVar[str] = "body"
     #: It is there to give each call something else, so a function that uses it aborts.
     is_source: ClassVar[bool] = False
+    #: What is added twice is then there twice.
+    is_sequence: ClassVar[bool] = False
 
     def __init__(self, target: Any, name: str) -> None:
         self.target, self.name = target, name
@@ -105,6 +107,7 @@ class Saved:
 class SavedList(Saved):
     __slots__ = ()
     part = "list"
+    is_sequence = True
 
     def _read(self) -> _Entries:
         return tuple(list.copy(self.target))
@@ -119,6 +122,7 @@ class SavedList(Saved):
 class SavedDeque(Saved):
     __slots__ = ()
     part = "deque"
+    is_sequence = True
 
     def undo(self) -> Change | None:
         """A loop over it may be under way, so the function gets its very items back."""

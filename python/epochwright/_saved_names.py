@@ -87,17 +87,20 @@ class SavedNames(Saved):
 
 
 class SavedClass(SavedNames):
-    __slots__ = ()
+    __slots__ = ("_mentioned",)
 
-    def __init__(self, target: type, name: str) -> None:
+    def __init__(self, target: type, name: str, mentioned: set[str]) -> None:
         super().__init__(target, name, self._is_not_prepared)
+        self._mentioned = mentioned
         self._names = gc.get_referents(self._names)[0]
 
     def _is_not_prepared(self, name: Any) -> bool:
         """Libraries prepare a class on its first use, and keep that under special names."""
         if not (f"{name}".startswith("__") and name.endswith("__")):
             return True
-        is_data = type(self.contents.get(name)) in (int, list, dict, set)
+        kind = type(self.contents.get(name))
+        is_data = kind in (int, list, dict, set)
+        is_data |= name in self._mentioned and not hasattr(kind, "__get__")
         return is_data and not name.startswith(_LIBRARY_PREFIXES)
 
     def _write(self, contents: dict[Any, Any]) -> None:

@@ -24,7 +24,7 @@ import msgspec
 
 from . import _ambient, _known_classes, _native, _owners, _pydantic, _saved
 from ._action import Action
-from ._code import names_in
+from ._code import names_in, texts_in
 from ._entity import Entity
 from ._hints import is_record, member_names
 from ._reach import Reach, imports_in, is_stateless, names_reached
@@ -87,9 +87,11 @@ class Search:
         self._watch = watch
         #: By `id`. Holding them keeps their `id`s from being reused.
         self._seen: dict[int, object] = {}
+        #: Those of them that are a library's globals, and so are not watched.
+        self._of_libraries: set[int] = set()
         self._modules: set[str] = set()
         self.reach = Reach()
-        #: Where each object was first found, by `id`, unless that is in a row.
+        #: Where each object was first found, by `id`, unless it is data in a row.
         self._places: dict[int, str] = {}
         self._waiting: deque[tuple[Iterable[Any], str, bool, Saved | None]] = deque()
         self._is_in_row = False
@@ -109,14 +111,19 @@ class Search:
                 self._add([module], name)
             else:
                 # Such as `sys.modules`, which stays Python's if the application imports it.
-                values = [*_names_of(module).values()]
-                self._seen.update((id(it), it) for it in values if type(it) in _CONTAINERS)
+                for it in [*_names_of(module).values()]:
+                    if type(it) in _CONTAINERS and id(it) not in self._seen:
+                        self._seen[id(it)] = it
+                        self._of_libraries.add(id(it))
         for cache, name in self._caches if new else ():
             self._add(cache.results(), name)
 
     def add_this_thread(self) -> None:
         for local, name in self._locals:
             self._add([vars(local)], name)
+
+    def has_seen(self, part: object) -> bool:
+        return id(part) in self._seen
 
     def add_object(self, part: object, name: str) -> None:
         self._add([part], name)
@@ -142,7 +149,9 @@ class Search:
             if len(parts) > _MAX_ROWS and hashing in (None, object.__hash__):
                 self.reach.add_unwatched(name)
                 continue
-            for part in {type(it): it for it in parts}.values() if self._is_in_row else parts:
+            if not self._of_libraries.isdisjoint(map(id, parts)):
+                self.reach.add_unwatched(name)
+            for part in {_kind_of(it): it for it in parts}.values() if self._is_in_row else parts:
                 self._note_reach(part, name)
             for part in parts:
                 if (kind := type(part)) not in self._looks:
@@ -172,6 +181,12 @@ class Search:
             if kind is types.FunctionType and _has_own_code(part):
                 reach.leads_to(place, names_reached(part.__code__))
                 modules += filter(None, imports_in(part.__code__))
+                self._add([sys.modules.get(str(it)) for it in modules[1:]], place)
+            elif kind is types.FunctionType:
+                # A library's decorator gives its wrapper the module of what it wraps.
+                modules.append(part.__globals__.get("__name__", "builtins"))
+            if _has_own_code(part) or _is_own(part):
+                self._note_alias(part, place)
         else:
             bases = (part if issubclass(kind, type) else kind).__mro__
             modules = [getattr(it, "__module__", "") for it in bases]
@@ -184,10 +199,14 @@ class Search:
                 ],
             )
             if not self._is_in_row and self._looks.get(kind, True):
-                reach.leads_to(place, reach.names_of(self._places.setdefault(id(part), place)))
+                self._note_alias(part, place)
         others = (it for it in modules if not is_stateless(it))
         if not all(_is_own_module(sys.modules.get(str(it))) for it in others):
             reach.add_unwatched(place)
+
+    def _note_alias(self, part: object, place: str) -> None:
+        """What an object holds is noted only at the place where it was first found."""
+        self.reach.leads_to(place, self.reach.names_of(self._places.setdefault(id(part), place)))
 
     def _guard_iterator(self, part: Any, name: str, holder: Saved | None) -> None:
         """A stamp misses a generator's state, and a stand-in cannot be put everywhere."""
@@ -220,7 +239,7 @@ class Search:
         }
         if kind in looks:
             return looks[kind]
-        if issubclass(kind, type | types.ModuleType):
+        if _has_names(kind):
             return self._look_at_names
         if issubclass(kind, _thread._local):
             return lambda it, name: self._locals.append((it, name))
@@ -283,10 +302,12 @@ class Search:
             if _is_own_module(owner):
                 self._save_names(SavedNames(owner, owner.__name__))
             elif type(owner) is types.ModuleType and is_stateless(owner.__name__):
-                is_own = functools.partial(self._is_own_attribute, {*vars(owner)})
+                # It may add some of its public names only when they are first used.
+                theirs = {*vars(owner), *vars(owner).get("__all__", ())}
+                is_own = functools.partial(self._is_own_attribute, theirs)
                 self._save_names(SavedNames(owner, owner.__name__, is_own))
         elif _is_own(owner):
-            self._save_names(SavedClass(owner, owner.__qualname__))
+            self._save_names(SavedClass(owner, owner.__qualname__, self._mentioned))
             if is_record(owner) or _pydantic.is_model(owner) or issubclass(owner, enum.Enum):
                 self.reach.records.add(owner.__name__)
             if issubclass(owner, Entity):
@@ -306,7 +327,7 @@ class Search:
         if is_own or _is_own(function):
             self._save_names(SavedNames(function, name))
         if is_own:
-            self._mentioned.update(names_in(function.__code__))
+            self._mentioned.update(names_in(function.__code__), texts_in(function.__code__))
             return [*cells, function.__defaults__, *(function.__kwdefaults__ or {}).values()]
         return [it for it in gc.get_referents(*cells) if type(it) is types.FunctionType]
 
@@ -319,6 +340,17 @@ def _refuse(part: Any, name: str) -> Any:
     if type(part) is types.MethodWrapperType:
         return getattr(_SharedIterator(part.__self__, name), part.__name__)
     return _SharedIterator(part, name)
+
+
+def _kind_of(row: Any) -> int:
+    """Rows of one kind lead to the same code."""
+    if (kind := type(row)) is types.FunctionType:
+        return id(row.__code__)
+    return id(row if kind in (_CACHED, types.BuiltinFunctionType) or _has_names(kind) else kind)
+
+
+def _has_names(kind: type) -> bool:
+    return issubclass(kind, (type, types.ModuleType))
 
 
 def _is_bare_tuple(kind: type) -> bool:

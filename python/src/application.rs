@@ -25,7 +25,9 @@ use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
 use crate::interrupt::{self, Interruptible};
-use crate::module_state::{as_loaded, name_changes, note_more_changes, tally, were_runs_apart};
+use crate::module_state::{
+    as_loaded, has_mixed_changes, name_changes, note_more_changes, tally, were_runs_apart,
+};
 use crate::recursion::{OwnLimit, check_limit, with_own_limit};
 use crate::sorted_map::MapField;
 use crate::tape::{Recording, TapedScope};
@@ -323,6 +325,10 @@ impl epochwright_engine::Application for Functions {
         let run = |py: Python<'_>, scope| {
             let mut recording = Recording::of(scope);
             let returned = self.run(py, invocation, &mut recording);
+            if has_mixed_changes() && returned != Err(Stop::Pending) {
+                // The engine judges such a call by a later run, which finds the caches filled.
+                return Err(Stop::out_of_stack());
+            }
             self.refuse_counting(py, invocation, recording, returned)
         };
         with_own_limit(scope.stack_factor(), || {

@@ -48,6 +48,8 @@ thread_local! {
     static EARLY_CHANGES: RefCell<Option<String>> = const { RefCell::new(None) };
     /// The function that has just ended is known to have changed nothing.
     static IS_UNCHANGED: Cell<bool> = const { Cell::new(false) };
+    /// See [`has_mixed_changes`].
+    static IS_MIXED: Cell<bool> = const { Cell::new(false) };
     static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
 }
 
@@ -170,7 +172,11 @@ impl Keeper {
     fn bring_back(&self, py: Python<'_>, depth: usize) {
         let waiting = WAITING.with_borrow_mut(|all| std::mem::take(&mut all[depth]));
         FUNCTION.set(waiting.function);
-        waiting.changes.map(|changes| self.ask(py, "bring_back", (changes,)));
+        if let Some(changes) = waiting.changes
+            && self.ask(py, "bring_back", (changes,)).is_truthy().unwrap_or(true)
+        {
+            IS_MIXED.set(true);
+        }
     }
 
     fn leave_to_threads(&self, py: Python<'_>, all: bool) {
@@ -201,7 +207,7 @@ impl Keeper {
         run: impl FnOnce() -> T,
     ) -> (T, Option<String>) {
         let caller = FUNCTION.replace(function.map(|name| name.clone_ref(py)));
-        let callers_changes = EARLY_CHANGES.take();
+        let (callers_changes, was_mixed) = (EARLY_CHANGES.take(), IS_MIXED.take());
         let (returned, mut problem) = (run(), None);
         // What is taken out of a table may have a finalizer, which may change more.
         let rounds = if IS_UNCHANGED.take() { 0 } else { 8 };
@@ -210,6 +216,7 @@ impl Keeper {
         }
         FUNCTION.set(caller);
         EARLY_CHANGES.set(callers_changes);
+        IS_MIXED.set(was_mixed);
         (returned, problem)
     }
 }
@@ -277,6 +284,12 @@ pub(crate) fn name_changes(py: Python<'_>) -> Option<String> {
     }
     STAMPS.lock().touched.extend(&changed);
     keeper.ask(py, "name_changes", (changed,)).extract().ok().or(EARLY_CHANGES.take())
+}
+
+/// Whether the running function and an import have changed the same sequence, neither seeing the other's
+/// change. Both may have run the same set-up, so the run must not count. The next one imports nothing.
+pub(crate) fn has_mixed_changes() -> bool {
+    IS_MIXED.get()
 }
 
 /// Differs once a global integer has changed, or a collection has grown or shrunk.

@@ -3,8 +3,12 @@
 Every place below is tried as the flag of a set-up, and as what that sets up.
 """
 
+import os
+import textwrap
 from pathlib import Path
 from typing import Any
+
+import pytest
 
 from cluster import up
 from epochwright import Client
@@ -108,3 +112,164 @@ def test_no_set_up_is_undone_in_part(tmp_path: Path) -> None:
             if [get() for _ in range(3)] != [plain[f"use_{number}"]()] * 3:
                 wrong.append(f"{flag[1]} for {data[1]}")
         assert not wrong, "\n".join(wrong)
+
+
+LIBRARY = """
+import functools
+
+HOOKS = []
+
+def once(function):
+    is_done = False
+
+    @functools.wraps(function)
+    def call():
+        nonlocal is_done
+        if not is_done:
+            is_done = True
+            function()
+
+    return call
+"""
+LATE = """
+import threading
+LOCAL = threading.local()
+"""
+#: Each defines `set_up`, which adds 19 to the taxes on its first call.
+SET_UPS = {
+    "a library's decorator": """
+        import kit
+        @kit.once
+        def set_up(): TAXES.append(19)
+    """,
+    "a library's list as the flag": """
+        from kit import HOOKS
+        def set_up():
+            if not HOOKS: HOOKS.append(1); TAXES.append(19)
+    """,
+    "Python's list as the flag": """
+        from sys import path
+        def set_up():
+            if "/plugins" not in path: path.append("/plugins"); TAXES.append(19)
+    """,
+    "a list in Python's module": """
+        import sys
+        def set_up():
+            if "/plugins" not in sys.path: sys.path.append("/plugins"); TAXES.append(19)
+    """,
+    "a patched module": """
+        def set_up():
+            import json
+            if not hasattr(json, "is_done"): setattr(json, "is_done", True); TAXES.append(19)
+    """,
+    "a special name": """
+        class Rates:
+            __instance__ = None
+        def set_up():
+            if not Rates.__instance__: Rates.__instance__ = Rates(); TAXES.append(19)
+    """,
+    "an enum's new member": """
+        import enum
+        class Rate(enum.IntEnum):
+            NONE = 0
+            @classmethod
+            def _missing_(cls, value):
+                TAXES.append(value)
+                return cls._value2member_map_.setdefault(value, int.__new__(cls, value))
+        def set_up(): Rate(19)
+    """,
+    "a closure under two names": """
+        def make(done):
+            return lambda: done.empty() and (done.put(1), fill())
+        def fill(): TAXES.append(19)
+        prepare = make(queue.SimpleQueue())
+        STEPS = [prepare]
+        def set_up(): STEPS[0]()
+        class Other(Entity):
+            def other(self) -> None: prepare()
+    """,
+    "a large table of functions": """
+        DONE = queue.SimpleQueue()
+        def prepare():
+            if DONE.empty(): DONE.put(1); TAXES.append(19)
+        STEPS = [prepare, *[lambda: None] * 300]
+        def set_up(): STEPS[0]()
+        class Other(Entity):
+            def other(self) -> None: prepare()
+    """,
+    "a late module's local": """
+        def set_up():
+            local = importlib.import_module("late").LOCAL
+            if not hasattr(local, "is_done"): local.is_done = True; TAXES.append(19)
+    """,
+    "a logger that no module holds": """
+        def set_up():
+            log = logging.getLogger("shop")
+            if not getattr(log, "is_done", False): log.is_done = True; TAXES.append(19)
+    """,
+    "the root logger": """
+        def set_up():
+            log = logging.getLogger()
+            if not hasattr(log, "is_done"): setattr(log, "is_done", True); TAXES.append(19)
+    """,
+    "one of many loggers": """
+        def set_up():
+            log = [logging.getLogger(f"till.{n}") for n in range(300)][-1]
+            if not hasattr(log, "is_done"): log.is_done = True; TAXES.append(19)
+    """,
+    "a callee's import that sets up too": """
+        def fill():
+            if not FLAG: FLAG.append(1); TAXES.append(19)
+        def set_up(): fill(); Loader("b").load() + Loader("a").load()
+        class Loader(Entity):
+            def load(self) -> str: return importlib.import_module("plugin").__name__
+    """,
+    "an import that sets up too": """
+        def fill():
+            if not FLAG: FLAG.append(1); TAXES.append(19)
+        def set_up(): fill(); importlib.import_module("plugin")
+    """,
+}
+SHOP = """
+import importlib, logging, queue
+from epochwright import Entity
+
+FLAG, TAXES = [], []
+
+class Till(Entity):
+    def gross(self) -> int:
+        set_up()
+        return 100 + sum(TAXES)
+"""
+
+
+def three_calls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, set_up: str) -> list[int]:
+    (libraries := tmp_path / "site-packages").mkdir()
+    (libraries / "kit.py").write_text(LIBRARY)
+    monkeypatch.setenv("PYTHONPATH", str(libraries), prepend=os.pathsep)
+    (folder := tmp_path / "shop").mkdir()
+    (folder / "late.py").write_text(LATE)
+    (folder / "plugin.py").write_text("import app\napp.fill()" if 'plugin"' in set_up else "")
+    (app := folder / "app.py").write_text(SHOP + textwrap.dedent(set_up))
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        return [client.entity("till", "a").gross() for _ in range(3)]
+
+
+@pytest.mark.parametrize("name", SET_UPS)
+def test_nor_is_one_that_is_hard_to_follow(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    assert three_calls(tmp_path, monkeypatch, SET_UPS[name]) == [119] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W118: its classes are not watched")
+def test_nor_is_one_whose_flag_is_on_a_class_of_python(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_up = """
+        def set_up():
+            if not hasattr(logging.Filter, "is_done"):
+                logging.Filter.is_done = True
+                TAXES.append(19)
+    """
+    assert three_calls(tmp_path, monkeypatch, set_up) == [119] * 3

@@ -351,3 +351,11 @@ def test_a_callee_sees_a_field_that_holds_a_global_as_its_caller_does(tmp_path: 
                 client.entity("account", "ada").buy(price=price, spoils=spoils)
             seen = [100 - price, 100] + [0] * spoils
             assert aborted.value.message == str([seen, seen, [100 - price]])
+
+
+def test_a_function_may_add_to_a_list_between_many_imports_that_do(tmp_path: Path) -> None:
+    for number in range(6):
+        (tmp_path / f"plugin{number}.py").write_text("import app\napp.HEAP.append(0)")
+    load = "for n in range(6): HEAP.append(n); lazy(f'plugin{n}'); Script(str(n)).run('', '0') * 1"
+    with scripts(tmp_path) as run:
+        assert [run(once(load), "len(HEAP)") for _ in range(2)] == ["14"] * 2
