@@ -21,4 +21,15 @@ With a window of 1 MiB from the tenth second on, and the same run until then, th
 **Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other seeds have no such test, since any change of timing can decide them. All three passed after the fix for [H95](H95.md), which does nothing about their causes.
 The tests of single seeds of `--poison` record every epoch, as they did before.
 
-Seed 620433 of `--handovers` also missed its time, as one of 20,000 at commit 550b51da. It is not traced, so it may have another cause.
+Seed 620433 of `--handovers` also missed its time, as one of 20,000 at commit 550b51da. It has the third limit, no room to keep values, and bursts of 600 calls whose runs seem to take about 8 ms each.
+Its clients end 42 s after the faults, or 29 s with a wide window from the seventh second on. So the window is only a part of the cause, and the rest is the engine's.
+
+A call that waits for a large value runs again in every epoch, and each such run is charged to its function's budget of 24 ms. The oldest three or four calls so take all of it, and only their values are fetched.
+After the faults, calls were deferred 182,000 times for the budget and 15,000 times for the store. A real cluster can meet this too, with a slow function on values that are not in memory.
+
+| option | |
+|---|---|
+| Do not charge a run that ends in a wait | Not built. Up to 1,024 calls may wait, so one step could take seconds |
+| Keep the call's footprint, and run it only once its values have come | Not built yet. It is the right fix, but the worker that runs a call does not know when another's values have come |
+
+`calls_that_wait_for_the_store_do_not_use_up_their_functions_budget` in `crates/engine/tests/limits.rs` shows that cause without a seed, and is expected to fail. Seeds 1544 and 9110657 still passed when this was traced.

@@ -31,6 +31,16 @@ A suspect's worker also remembers what the suspect had found, and fetches that i
 
 The same two calls are now set aside after 9 and 11 s, in one run.
 
+A review suspected that several such calls might refund each other's runs for ever. We sent them together to three real workers, and all 71 were set aside. The oldest is not refunded for younger ones, so they end a few at a time.
+
+| calls | each run | `--call-time` | the last was set aside after |
+|---|---|---|---|
+| 4, and 12 | computes for 20 ms | 200 ms | 6 s, and 10 s |
+| 6 | only follows 9,000 keys | 200 ms | 13 s |
+| 40 | sleeps for 20 ms | 200 ms | 39 s |
+| 4 | sleeps for 600 ms | 2 s | 17 s |
+| 5 | computes for 20 ms | 2 s | 55 s |
+
 **Test.** `runs_add_up_however_short_they_are` in `testing/apps/rogue`, and `a_suspect_keeps_what_it_has_found_while_another_worker_has_its_turn` in `crates/engine/tests/bad_calls.rs`.
 
 **Cost.** A call that follows thousands of keys, each from the one before, is set aside once its runs have taken 8 times `--call-time`, as the guarantees always said. It used to commit after minutes. A new view still forgets a call's time.

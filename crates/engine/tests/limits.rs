@@ -252,6 +252,10 @@ const BODIES: &[(&str, Body)] = &[
         scope.write(FieldId(0), &[1]);
         done(Ok(()))
     }),
+    ("slow_front", |scope, _, millis| {
+        CLOCK.set(CLOCK.get() + Duration::from_millis(millis as u64));
+        Ok(length(scope, 0)?.to_string())
+    }),
 ];
 
 fn to_large_after(
@@ -762,6 +766,36 @@ fn a_stream_of_such_reads_holds_up_few_epochs() {
         }
     }
     assert!(!held.is_zero() && held < CLOCK.get() / 6, "{held:?} of {:?}", CLOCK.get());
+}
+
+/// Whether a call of 10 ms finishes behind so many of its function whose values the store has yet to send.
+fn passes_calls_that_wait_for_the_store(waiting: usize) -> bool {
+    let (mut cluster, mut heir) = (Cluster::new(1), engines(1).engines.remove(0));
+    cluster.each("photograph", (0..waiting).map(|n| (n.to_string(), 1 << 16)));
+    for (id, changes) in cluster.engines.engines[0].checkpoint(1) {
+        let mut partition = Partition::empty(id, Secret::PUBLIC);
+        for (key, value) in changes.to_vec().into_iter().filter(|(key, _)| key[0] != FIELD) {
+            partition.restore(&key, &value.unwrap()).unwrap();
+        }
+        heir.install(partition);
+    }
+    cluster.engines.engines[0] = heir;
+    let keys = Vec::from_iter((0..=waiting).map(|n| n.to_string()));
+    let calls = keys.iter().map(|key| (format!("slow {key}"), &**key, "slow_front", "10".into()));
+    let mut calls = Some(batch(calls));
+    (0..50).any(|_| answers(&cluster.epoch(calls.take())).values().any(|it| it == "0"))
+}
+
+#[test]
+fn a_call_passes_a_few_that_wait_for_the_store() {
+    assert!(passes_calls_that_wait_for_the_store(2));
+}
+
+/// A known issue: see journal/bugs/B39.md.
+#[test]
+#[should_panic = "it waited too"]
+fn calls_that_wait_for_the_store_do_not_use_up_their_functions_budget() {
+    assert!(passes_calls_that_wait_for_the_store(12), "it waited too");
 }
 
 #[test]
