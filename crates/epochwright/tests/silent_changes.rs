@@ -109,6 +109,7 @@ struct Written<'a> {
 pub struct Till {
     total: u64,
     seed: u64,
+    balance: i64,
 }
 
 #[functions]
@@ -223,6 +224,22 @@ impl Till {
                 std::mem::swap(&mut drawn, &mut due);
                 self.total = drawn as u64;
             }
+            13 => {
+                (drawn, due) = (due, drawn);
+                self.total = drawn as u64;
+            }
+            14 => {
+                let mut both = [drawn, drawn];
+                both[1] = amount;
+                self.total = both[1] as u64;
+            }
+            15 => {
+                self.balance = drawn;
+                self.settle(amount);
+                self.total = self.balance as u64;
+            }
+            16 => self.total = seats.iter().fold(amount, |all, it| all ^ *it as i64) as u64,
+            17 => self.total = *BTreeMap::from([(0, amount)]).entry(0).or_insert(drawn) as u64,
             _ => {
                 if amount == 0 {
                     due = drawn;
@@ -231,6 +248,10 @@ impl Till {
             }
         }
         self.emit("changes", (changed, due));
+    }
+
+    fn settle(&mut self, balance: i64) {
+        self.balance = balance;
     }
 
     pub fn pay_or_draw(&mut self, cents: Option<u64>) -> u32 {
@@ -247,7 +268,7 @@ impl Till {
             seed = self.random();
         }
         let packed = ((step as u64) << 32) | step as u32 as u64;
-        let turned = seed ^ (step as u64).rotate_left(7);
+        let turned = seed ^ (step as u64).rotate_left(7) ^ u64::from(step as u32);
         [signed as u32, seeded as u32, seed as u32, packed as u32, turned as u32]
     }
 
@@ -404,7 +425,7 @@ fn bits_nearby_do_not_turn_off_the_check_of_a_cast() {
 fn bits_on_another_path_do_not_turn_off_the_check_of_a_cast() {
     let kit = Kit::new(application!(Till));
     let add = |way, amount| kit.entity::<Till>("a").add_on_a_path(way, amount).is_ok();
-    assert_eq!(Vec::from_iter((0..14).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
+    assert_eq!(Vec::from_iter((0..19).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
 }
 
 #[test]

@@ -23,7 +23,7 @@ const SOURCE_WORDS: [&str; 3] = ["random", "hash", "digest"];
 const MAPPINGS: [&str; 7] = ["with", "map", "fold", "reduce", "scan", "then", "else"];
 /// A method whose name begins with one of these words gives its receiver's bits.
 const KEEPING: &str = "as clone cloned collect copied expect filter finalize first get into iter \
-    last next ok rev reverse skip swap take to unwrap";
+    last next ok or rev reverse skip swap take to unwrap";
 
 pub(crate) fn check(body: &mut syn::Block) {
     Casts { rewrites: true, ..Casts::default() }.visit_block_mut(body);
@@ -136,7 +136,9 @@ impl Casts {
                 let name = expression.to_token_stream().to_string();
                 match name.rsplit([' ', '_', '.']).next() {
                     Some(word) if SOURCE_WORDS.contains(&word) => Bits,
-                    _ => self.known.get(expression),
+                    _ if matches!(expression, Expr::Path(_)) => self.known.get(expression),
+                    // Any method may have changed a field.
+                    _ => self.known.get(expression).or(Number),
                 }
             }
             Expr::Cast(it) if matches!(*it.ty, Type::Ptr(_)) => Bits,
@@ -174,7 +176,7 @@ impl Casts {
             Expr::Closure(it) => {
                 has(&MAPPINGS).then(|| self.inside(&it.inputs).passed_on(&it.body))
             }
-            default => has(&["or"]).then(|| self.content(default)),
+            default => has(&["or", "fold"]).then(|| self.content(default)),
         });
         let all = results.chain(keeps.then(|| self.passed_on(&call.receiver))).reduce(Content::or);
         all.filter(|it| matches!(it, Content::Bits | Content::Either)).unwrap_or(Content::Number)
@@ -217,9 +219,18 @@ impl Casts {
         inside.content(last)
     }
 
-    fn give(&mut self, place: Place, content: Content) {
-        self.known.change(place.clone(), |_| content);
-        self.given.push((place, content));
+    fn give(&mut self, target: &Expr, content: Content) {
+        match target {
+            Expr::Tuple(it) => it.elems.iter().for_each(|it| self.give(it, Content::Number)),
+            Expr::Index(it) if self.known.get(&it.expr).has_bits() => {
+                self.give(&it.expr, self.known.get(&it.expr).or(content));
+            }
+            _ => {
+                let place = self.known.place(target);
+                self.known.change(place.clone(), |_| content);
+                self.given.push((place, content));
+            }
+        }
     }
 
     /// Visits one of several branches, which the next does not see.
@@ -261,6 +272,9 @@ impl Casts {
             Expr::MethodCall(it) if is_source(&it.method) && !mixes_bits(&it.method) => {
                 self.visit_mixed(&mut it.receiver);
                 it.args.iter_mut().for_each(|it| self.visit_expr_mut(it));
+            }
+            Expr::Call(it) if it.func.to_token_stream().to_string().ends_with(":: from") => {
+                it.args.iter_mut().for_each(|it| self.visit_mixed(it));
             }
             Expr::Cast(it) => self.visit_mixed(&mut it.expr),
             Expr::Group(it) => self.visit_mixed(&mut it.expr),
@@ -369,7 +383,7 @@ impl VisitMut for Casts {
             }
             _ => None,
         };
-        let given = given.map(|(place, content)| (self.known.place(place), content));
+        let given = given.map(|(place, content)| (place.clone(), content));
         match expression {
             Expr::Const(_) => {}
             Expr::Repeat(it) => self.visit_expr_mut(&mut it.expr),
@@ -388,7 +402,7 @@ impl VisitMut for Casts {
             }
             _ => visit_mut::visit_expr_mut(self, expression),
         }
-        given.into_iter().for_each(|(place, content)| self.give(place, content));
+        given.into_iter().for_each(|(place, content)| self.give(&place, content));
         let (Some(check), Expr::Cast(ExprCast { expr, as_token, ty, .. })) = (check, &*expression)
         else {
             return;
