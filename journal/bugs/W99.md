@@ -14,9 +14,9 @@ Failing for every unfinished job was rejected too, since one stuck job would the
 
 A review broke the first version: see [W108](W108.md).
 
-**Test.** The three tests in `testing/apps/rogue/tests/containment/held_keys.rs` run real processes. They fail without the fix.
+**Test.** The tests in `testing/apps/rogue/tests/containment/held_keys.rs` run real processes. They fail without the fix.
 
 **Cost.** Each purge takes one more checkpoint, and reads its segments' indexes. If jobs or actions are unfinished, it also reads the entities of the types that they name, without large values.
-The state cannot show that an entity never existed. So a job that calls such a key counts as a holder, and so does an action without continuations that such an entity has started.
+The state cannot show that an entity never existed. So a job that calls such a key counts as a holder, and so does any work that such an entity has started.
 
-**Limits.** A job that an `undo` has started before the purge looks like that of an entity without state, and is not found. While its entity exists, what a job or an action was given is the application's copy, as a timer's arguments are. That includes the bound from which a job reads on. Of a key that is too long for a map, a lane keeps only a hash once the key has its timer, so that timer is not found.
+**Limits.** While its entity exists, what a job or an action was given is the application's copy, as a timer's arguments are. That includes the bound from which a job reads on.

@@ -5,19 +5,19 @@ use std::time::Instant;
 
 use anyhow::{Context, bail};
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{HeldKeys, Holder, Partition, Selection};
+use epochwright_engine::{HeldKeys, Holder, HolderWatch, Partition, Selection};
 use epochwright_snapshot::{CheckpointReader, Snapshots};
 use tokio::time::sleep;
 
-use crate::remote::{Cluster, Pinned, with_retries};
+use crate::remote::{Cluster, with_retries};
 use crate::tuning::TUNING;
 
 const MAX_NAMED: usize = 20;
 
 /// Fails, and names those that are left, if one is stuck or if they take too long.
 pub(crate) async fn await_release(cluster: &Cluster, snapshots: &Snapshots) -> anyhow::Result<()> {
-    let (began, held) = (Instant::now(), &mut HeldKeys::default());
-    let mut left = holders(cluster, snapshots, held).await?;
+    let (began, watch) = (Instant::now(), &mut HolderWatch::default());
+    let mut left = holders(cluster, snapshots, watch).await?;
     while !left.is_empty() {
         if left.values().any(|is_stuck| *is_stuck) || began.elapsed() > TUNING.remote.holder_wait {
             let mut names = Vec::from_iter(left.keys().take(MAX_NAMED).map(Holder::to_string));
@@ -32,7 +32,7 @@ pub(crate) async fn await_release(cluster: &Cluster, snapshots: &Snapshots) -> a
         }
         eprintln!("Waiting for {} jobs or actions that hold deleted keys.", left.len());
         sleep(TUNING.remote.progress_interval).await;
-        left = holders(cluster, snapshots, held).await?;
+        left = holders(cluster, snapshots, watch).await?;
     }
     Ok(())
 }
@@ -40,20 +40,15 @@ pub(crate) async fn await_release(cluster: &Cluster, snapshots: &Snapshots) -> a
 async fn holders(
     cluster: &Cluster,
     snapshots: &Snapshots,
-    held: &mut HeldKeys,
+    watch: &mut HolderWatch,
 ) -> anyhow::Result<BTreeMap<Holder, bool>> {
-    let Pinned { checkpoint, lease, .. } = cluster.pin_checkpoint().await?;
-    let read = read(snapshots, &checkpoint, held).await;
-    lease.release().await;
-    read.context("cannot tell that no job or action holds a deleted key")?;
-    Ok(held.take_left())
+    let found = cluster.read_pinned(async |checkpoint, _| read(snapshots, checkpoint).await).await;
+    let found = found.context("cannot tell that no job or action holds a deleted key")?;
+    Ok(watch.left(found, cluster.control.borrow().schema()))
 }
 
-async fn read(
-    snapshots: &Snapshots,
-    checkpoint: &Checkpoint,
-    held: &mut HeldKeys,
-) -> anyhow::Result<()> {
+async fn read(snapshots: &Snapshots, checkpoint: &Checkpoint) -> anyhow::Result<HeldKeys> {
+    let mut held = HeldKeys::default();
     let reader = with_retries(|| snapshots.reader(checkpoint)).await?;
     for selection in HeldKeys::holders() {
         scan(&reader, &selection, |partition| held.add(partition)).await?;
@@ -61,7 +56,7 @@ async fn read(
     for selection in held.entities() {
         scan(&reader, &selection, |partition| held.clear(partition)).await?;
     }
-    Ok(())
+    Ok(held)
 }
 
 async fn scan(

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::client_commands::Cluster;
 use crate::expiring::ExpiringCalls;
-use crate::remote::{self, Pinned, with_retries};
+use crate::remote::{self, with_retries};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -74,18 +74,19 @@ pub(crate) async fn await_stale(
 ) -> anyhow::Result<()> {
     let mut reported = Vec::new();
     loop {
-        let Pinned { checkpoint, control, lease, .. } = cluster.pin_checkpoint().await?;
-        let View { placement, secret, .. } = &checkpoint.view;
-        let id = [catalog_partition(placement, secret)];
-        let loaded = with_retries(|| snapshots.load_without_values(&checkpoint, &id)).await;
-        lease.release().await;
-        let stale = stale_indexes(&loaded?[0], secret);
+        let reading = cluster.read_pinned(async |checkpoint, control| {
+            let View { placement, secret, .. } = &checkpoint.view;
+            let id = [catalog_partition(placement, secret)];
+            let loaded = with_retries(|| snapshots.load_without_values(checkpoint, &id)).await?;
+            Ok((stale_indexes(&loaded[0], secret), control.time().standstill.is_some()))
+        });
+        let (stale, stands_still) = reading.await?;
         if stale.is_empty() {
             return Ok(());
         }
         let names = stale.join(", ");
         ensure!(
-            control.time().standstill.is_none(),
+            !stands_still,
             "old entries of {names} stay for as long as the cluster's time stands still"
         );
         if reported != stale {

@@ -20,7 +20,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
-use epochwright_cluster::{Checkpoint, ControlRecord, Purpose, ViewNumber};
+use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Purpose, ViewNumber};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Leftovers, Request};
 use epochwright_gateway::cursor_offsets;
 use epochwright_log::{Log, LogError, Offset, Stream};
@@ -30,8 +30,7 @@ use futures::future::{FutureExt, try_join_all, try_join3};
 use tokio::time::{sleep, timeout};
 
 use crate::remote::{
-    Cluster, ClusterArgs, HeldLease, Pinned, position_line, through_outage, until_available,
-    with_retries,
+    Cluster, ClusterArgs, HeldLease, position_line, through_outage, until_available, with_retries,
 };
 use crate::tuning::TUNING;
 
@@ -99,10 +98,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
 /// Asks the workers to erase what a checkpoint has, until a checkpoint has nothing.
 async fn erase_leftovers(cluster: &Cluster, snapshots: &Snapshots) -> anyhow::Result<()> {
     loop {
-        let pinned = cluster.pin_checkpoint().await?;
-        let found = ask_to_erase(cluster, snapshots, &pinned).await;
-        pinned.lease.release().await;
-        let Some(last) = found? else { return Ok(()) };
+        let asking = cluster.read_pinned(async |checkpoint, control| {
+            ask_to_erase(cluster, snapshots, checkpoint, control).await
+        });
+        let Some(last) = asking.await? else { return Ok(()) };
         eprintln!("Erasing the data that upgrades have dropped or replaced.");
         // A drained cluster takes checkpoints, but no input.
         cluster.reporting_stalls(cluster.next_cut(|cut| cut.ends[0] > last)).await;
@@ -113,7 +112,8 @@ async fn erase_leftovers(cluster: &Cluster, snapshots: &Snapshots) -> anyhow::Re
 async fn ask_to_erase(
     cluster: &Cluster,
     snapshots: &Snapshots,
-    Pinned { checkpoint, control, .. }: &Pinned,
+    checkpoint: &Checkpoint,
+    control: &ControlLog,
 ) -> anyhow::Result<Option<Offset>> {
     let Some(leftovers) = Leftovers::of(control.schema()) else { return Ok(None) };
     let ids = Vec::from_iter((0..).take(checkpoint.view.placement.owners.len()));

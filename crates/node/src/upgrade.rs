@@ -23,7 +23,9 @@ use tokio::runtime::Runtime;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::remote::{Addresses, Cluster, ClusterArgs, EARLIER_RELEASE, with_retries};
+use crate::remote::{
+    Addresses, Cluster, ClusterArgs, EARLIER_RELEASE, starting_over, with_retries,
+};
 use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
@@ -42,7 +44,8 @@ pub(crate) fn run(args: Args, application: &Arc<dyn Application>) -> anyhow::Res
     let dir = args.cluster.dir();
     args.cluster.run_waiting(dir.is_none() && !args.check, async |cluster| {
         if args.check {
-            cluster.check_schema(application).await.context("nothing was changed")?;
+            let checking = starting_over(async || cluster.check_schema(application).await);
+            checking.await.context("nothing was changed")?;
             println!("Version {} can read the stored state.", application.version());
             return Ok(());
         }

@@ -42,19 +42,19 @@ pub(super) fn lane_key(job: &str, lane: u8) -> String {
 }
 
 /// An entity's key may be too long for a map. Its hash then stands for it, after a byte that no text has.
-fn seen_key(key: &str) -> Cow<'_, [u8]> {
+pub(crate) fn seen_key(key: &str) -> Cow<'_, [u8]> {
     if key.len() <= limits::ENTRY_KEY_BYTES {
         return key.as_bytes().into();
     }
     [&[0xff][..], blake3::hash(key.as_bytes()).as_bytes()].concat().into()
 }
 
-/// The type that a lane calls, and the keys that it holds.
-pub(crate) fn found_keys(lane: &Row) -> Option<(String, Vec<&str>)> {
+/// The type that a lane calls, and the [`seen_key`] of each key that it holds.
+pub(crate) fn found_keys(lane: &Row) -> Option<(String, Vec<Cow<'_, [u8]>>)> {
     let call: JobCall = read(lane.entries(CALL).next()?.1).ok()?;
     let decode = |(_, batch)| postcard::from_bytes::<Vec<&str>>(batch).expect("`take` wrote it");
-    let seen = lane.entries(SEEN).filter_map(|(key, _)| str::from_utf8(key).ok());
-    let keys = lane.entries(INBOX).flat_map(decode).chain(seen);
+    let seen = lane.entries(SEEN).map(|(key, _)| key.into());
+    let keys = lane.entries(INBOX).flat_map(decode).map(seen_key).chain(seen);
     Some((call.entity, keys.filter(|key| !key.is_empty()).collect()))
 }
 

@@ -19,7 +19,7 @@ mod source;
 
 pub(crate) use self::functions::{FUNCTIONS, JobFunction, check, run};
 pub use self::functions::{NewJob, cancel, start};
-pub(crate) use self::lane::found_keys;
+pub(crate) use self::lane::{found_keys, seen_key};
 pub use self::operator::{ListedJob, Listing, OPERATOR, Page};
 pub(crate) use self::source::{READ_KEYS, read_map};
 pub use crate::model::job::{JobResult, Source, TYPE};

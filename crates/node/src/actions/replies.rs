@@ -8,14 +8,19 @@ use epochwright_engine::expiry::{self, Second};
 use epochwright_engine::{ExpiringHash, Malformed, PartitionId, Secret};
 use epochwright_snapshot::{Sink, Snapshots};
 
-use crate::remote::{Cluster, Pinned, with_retries};
+use crate::remote::{Cluster, with_retries};
 
 /// The seconds at which a partition's IDs expire.
-struct Expiries(Vec<Second>);
+#[derive(Default)]
+struct Expiries {
+    seconds: Vec<Second>,
+    /// Those whose lists are lost, or were cleaned up during the load, expire by then.
+    lost_through: Option<Second>,
+}
 
 impl Sink for Expiries {
     fn empty(_: PartitionId, _: Secret) -> Self {
-        Self(Vec::new())
+        Self::default()
     }
 
     fn restore(&mut self, _: &[u8], _: &[u8]) -> Result<(), Malformed> {
@@ -24,25 +29,30 @@ impl Sink for Expiries {
 
     fn restore_expiring_ids(&mut self, lists: &[&[ExpiringHash]]) {
         let hashes = lists.iter().copied().flatten();
-        self.0.extend(hashes.map(|[_, _, _, _, second @ ..]| Second::from_le_bytes(*second)));
-        self.0.sort_unstable();
-        self.0.dedup();
-        self.0.shrink_to_fit();
+        self.seconds.extend(hashes.map(|[_, _, _, _, second @ ..]| Second::from_le_bytes(*second)));
+        self.seconds.sort_unstable();
+        self.seconds.dedup();
+        self.seconds.shrink_to_fit();
+    }
+
+    fn lose_ids(&mut self, through: Option<Second>) {
+        self.lost_through = self.lost_through.max(through);
     }
 }
 
 pub(crate) async fn await_expiry(cluster: &Cluster, snapshots: &Snapshots) -> anyhow::Result<()> {
-    let Pinned { checkpoint, control, lease, .. } = cluster.pin_checkpoint().await?;
-    let ids = Vec::from_iter((0..).take(checkpoint.view.placement.owners.len()));
-    let loaded =
-        with_retries(|| snapshots.load_without_values::<Expiries>(&checkpoint, &ids)).await;
-    lease.release().await;
-    let now = expiry::first_valid_second(control.last_cut().map_or(0, |cut| cut.stamp.time));
-    let seconds = loaded?.into_iter().flat_map(|it| it.0).map(u64::from);
-    let Some(last) = seconds.filter(|it| (now..=now + REPLY_LIFETIME.as_secs()).contains(it)).max()
-    else {
-        return Ok(());
-    };
+    let reading = cluster.read_pinned(async |checkpoint, control| {
+        let ids = Vec::from_iter((0..).take(checkpoint.view.placement.owners.len()));
+        let loaded = with_retries(|| snapshots.load_without_values(checkpoint, &ids)).await?;
+        Ok((loaded, control.last_cut().map_or(0, |cut| cut.stamp.time)))
+    });
+    let (loaded, time): (Vec<Expiries>, _) = reading.await?;
+    let now = expiry::first_valid_second(time);
+    let awaited = now..=now + REPLY_LIFETIME.as_secs();
+    let lost = loaded.iter().filter_map(|it| it.lost_through);
+    let lost = lost.map(|second| u64::from(second).min(*awaited.end()));
+    let seconds = loaded.iter().flat_map(|it| &it.seconds).copied().map(u64::from).chain(lost);
+    let Some(last) = seconds.filter(|it| awaited.contains(it)).max() else { return Ok(()) };
     eprintln!(
         "Actions: waiting {} s, until the replies with their arguments expire.",
         last - now + 1

@@ -184,7 +184,7 @@ pub(crate) struct Cluster {
     pub(crate) store: StoreAddress,
 }
 
-/// A checkpoint that stays in the store until its lease is released, or the process ends.
+/// A checkpoint that stays in the store until its lease is released or expires, as it does in a long pause.
 pub(crate) struct Pinned {
     pub(crate) checkpoint: Checkpoint,
     /// The control log while that checkpoint was the newest, with its schema and a time after it.
@@ -276,6 +276,20 @@ impl Cluster {
         Ok(Pinned { checkpoint, control, lease })
     }
 
+    /// Reads from a [pinned checkpoint](Self::pin_checkpoint), and from a newer one if clean-up overtakes that.
+    pub(crate) async fn read_pinned<T>(
+        &self,
+        read: impl AsyncFn(&Checkpoint, &ControlLog) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        starting_over(async || {
+            let Pinned { checkpoint, control, lease } = self.pin_checkpoint().await?;
+            let outcome = read(&checkpoint, &control).await;
+            lease.release().await;
+            outcome
+        })
+        .await
+    }
+
     /// Runs `work`, and says when it has to wait because the cluster is stopped or drained.
     pub(crate) async fn reporting_stalls<T>(&self, work: impl Future<Output = T>) -> T {
         let last_cut = || self.control.borrow().last_cut().map(|cut| (cut.epoch, cut.draining));
@@ -311,6 +325,23 @@ impl Cluster {
 pub(crate) fn position_line(checkpoint: &Checkpoint) -> String {
     let Position { epoch, rank } = Position::after(checkpoint.epoch);
     format!(r#"{{"position":[{epoch},{rank}]}}"#)
+}
+
+/// Repeats `read`, which takes a new checkpoint each time, if it finds an object missing. A command that
+/// was paused, or cut off from the log, has lost its pin. If that keeps happening, the object is really lost.
+pub(crate) async fn starting_over<T>(
+    read: impl AsyncFn() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    for _ in 1..TUNING.backup.attempts {
+        let outcome = read().await;
+        match outcome.as_ref().err().and_then(|error| error.downcast_ref()) {
+            Some(epochwright_snapshot::Error::Missing { object }) => {
+                eprintln!("{object} has left the store, so a newer checkpoint is taken.");
+            }
+            _ => return outcome,
+        }
+    }
+    read().await
 }
 
 /// Repeats a request to the log for as long as the log is unavailable.

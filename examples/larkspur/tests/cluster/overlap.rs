@@ -3,13 +3,15 @@
 //! A command changes a cluster only by writing to the log or to a gateway. So each copy of it gets a proxy, which
 //! freezes the copy at one of those writes, and holds that write back. All copies then go on together.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::ops::Range;
-use std::path::Path;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::{fs, io, thread};
 
 use epochwright_infra::Cluster;
@@ -47,7 +49,7 @@ impl Run {
         eventually("a command to end", || self.has_ended().then_some(()));
         let Output { status, stdout, stderr } = self.0.take().unwrap().wait_with_output().unwrap();
         let [stdout, stderr] = [stdout, stderr].map(|it| String::from_utf8(it).unwrap());
-        if status.success() { Ok(stdout) } else { Err(stderr) }
+        if status.success() { Ok(stdout) } else { Err(format!("{stderr}({status})")) }
     }
 }
 
@@ -59,23 +61,32 @@ impl Drop for Run {
 
 /// Passes `allowed` writes on to `target`, and later ones once `gate` is set. Returns its address, and their count.
 fn proxy(target: &str, allowed: usize, gate: &Arc<OnceLock<()>>) -> (String, Arc<AtomicUsize>) {
-    let (listener, writes) =
-        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicUsize>::default());
-    let found = (listener.local_addr().unwrap().to_string(), writes.clone());
-    let (target, gate) = (target.to_owned(), gate.clone());
+    let (writes, gate) = (Arc::<AtomicUsize>::default(), gate.clone());
+    let count = writes.clone();
+    let hold = move || {
+        if count.fetch_add(1, SeqCst) >= allowed {
+            gate.wait();
+        }
+    };
+    (proxy_calling(target, hold), writes)
+}
+
+/// Calls `before_write`, and then passes the write on to `target`. Returns its address.
+fn proxy_calling(target: &str, before_write: impl Fn() + Send + Sync + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let found = listener.local_addr().unwrap().to_string();
+    let (target, before_write) = (target.to_owned(), Arc::new(before_write));
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
             let Ok(far) = TcpStream::connect(&target) else { return };
-            let (writes, gate) = (writes.clone(), gate.clone());
+            let before_write = before_write.clone();
             thread::spawn(move || {
                 thread::scope(|scope| {
                     scope
                         .spawn(|| (io::copy(&mut &far, &mut &near), near.shutdown(Shutdown::Both)));
                     let mut bytes = vec![0; 1 << 16];
                     while let Ok(count @ 1..) = (&near).read(&mut bytes) {
-                        if writes.fetch_add(1, SeqCst) >= allowed {
-                            gate.wait();
-                        }
+                        before_write();
                         drop((&far).write_all(&bytes[..count]));
                     }
                     drop(far.shutdown(Shutdown::Both));
@@ -213,6 +224,54 @@ fn a_purge_leaves_no_trace_beside_frozen_purges_exports_and_drains() {
     drop(drains);
     assert_eq!(client.commit("last", "wallet/ada/get", "")["balance"], 1);
     assert!(is_clean());
+}
+
+/// The purge sees a store without checkpoints, as if its pin had expired. It does so until it has said so once, and
+/// again from `writes` writes later until it has said so twice.
+fn purge_that_loses_checkpoints(cluster: &Cluster, own: &Path, writes: usize) -> Run {
+    let (place, log) = place(cluster);
+    let store = place.rsplit(' ').next().unwrap();
+    let real = PathBuf::from(store.trim_start_matches("file://"));
+    let [seen, empty, next, said] = ["seen", "empty", "next", "said"].map(|it| own.join(it));
+    for folder in [&seen, &empty] {
+        fs::create_dir_all(folder).unwrap();
+        fs::copy(real.join("cluster"), folder.join("cluster")).unwrap();
+    }
+    let (stderr, words) =
+        (File::create(&said).unwrap(), place.replace(store, seen.to_str().unwrap()));
+    let since_first = Mutex::new(0);
+    let address = proxy_calling(log, move || {
+        let (mut since_first, said) = (since_first.lock().unwrap(), fs::read_to_string(&said));
+        let said = said.unwrap_or_default();
+        let (losses, has_read) =
+            (said.matches("has left the store").count(), said.contains("Purging"));
+        if losses > 0 || has_read {
+            *since_first += 1;
+            let is_lost = losses == 1 && !has_read && *since_first > writes;
+            drop(symlink(if is_lost { &empty } else { &real }, &next));
+            if !seen.is_symlink() {
+                drop(fs::remove_dir_all(&seen));
+            }
+            drop(fs::rename(&next, &seen));
+        }
+    });
+    let mut command = Command::new(*LARKSPUR);
+    command.arg("purge").args(words.replace(log, &address).split(' '));
+    Run(Some(command.stdout(Stdio::piped()).stderr(stderr).spawn().unwrap()))
+}
+
+#[test]
+fn a_purge_starts_each_read_over_whose_checkpoint_has_left_the_store() {
+    let (dir, cluster) = start(OPTIONS);
+    Client::of(&cluster, 0).commit("first", "wallet/ada/deposit", r#"{"amount": 1}"#);
+    let purges = [1, 4, 7, 10, 13].map(|writes| {
+        let own = dir.path().join(format!("purge-{writes}"));
+        (purge_that_loses_checkpoints(&cluster, &own, writes), own)
+    });
+    for (purge, own) in purges {
+        let (outcome, said) = (purge.finish(), fs::read_to_string(own.join("said")).unwrap());
+        assert!(outcome.is_ok() && said.contains("has left the store"), "{said}");
+    }
 }
 
 #[test]

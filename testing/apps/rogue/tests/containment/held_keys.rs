@@ -23,6 +23,10 @@ fn refusal(rig: &Rig) -> String {
 fn stuck_job(rig: &Rig) -> String {
     rig.client.insist(&[join("ada", "a", "bo"), join("bo", "b", "ada")]);
     call(rig, "ada", "invite");
+    await_stuck_job(rig)
+}
+
+fn await_stuck_job(rig: &Rig) -> String {
     eventually("a stuck job", || {
         let job: Value = run(rig, &["jobs", "list"]).parse().ok()?;
         (job["state"] == "stuck").then(|| job["id"].as_str().unwrap().into())
@@ -73,4 +77,19 @@ fn a_purge_sees_the_work_that_an_undo_starts_while_it_waits() {
     // The rest of the purge would wait two minutes for the runner's replies to expire.
     let verdict = lines.find(|line| !line.contains("hold deleted keys")).unwrap();
     assert!(verdict.contains("still in the job"), "{verdict}");
+}
+
+#[test]
+fn a_purge_names_the_job_that_an_undo_has_started_before_it() {
+    let rig = club::start(&[]);
+    call(&rig, "ada", "enrol");
+    call(&rig, "ada", "leave");
+    let club = || Command::new(env!("CARGO_BIN_EXE_club"));
+    let _runner =
+        Started::by(club().args(["runner", "--gateways", &rig.cluster.manifest().gateways[0]]));
+    let job = await_stuck_job(&rig);
+    let mut purge =
+        Started::by(club().args(["purge", "--dir"]).arg(rig.path("")).stderr(Stdio::piped()));
+    let verdict = BufReader::new(purge.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(verdict.contains(&job), "{verdict}");
 }
