@@ -16,4 +16,7 @@ A first version also stopped compaction from 75% on. The store then stayed at 97
 
 **Cost.** With `--store-limit`, a worker lists the store once more when it starts. In a crowded store, a failover can pause calls for about 9 s.
 
-**Limits.** Each view stores its recovered writes, and clean-up needs two of its checkpoints. So views that all end within about two seconds can still add a sixteenth of the limit each.
+**Still open.** Each view stores its recovered writes, and clean-up needs two of its checkpoints. So views that all end within about two seconds can still add a sixteenth of the limit each.
+`views_that_announce_no_checkpoint_leave_nothing_behind` is expected to fail.
+
+A view could delete at once what was stored by the views since its own checkpoint. That was worked out only on paper. Those objects are also what shows that [a log has gone back](L7.md), so the rule needs a test in the simulator before it may delete anything.

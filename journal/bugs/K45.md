@@ -32,4 +32,10 @@ The others go on as before, since they only answer `retry`, try again later, or 
 
 **Cost.** If an object and its mirror are really lost while only one of several endpoints answers, the workers wait and name the object, instead of stopping.
 
-**Limits.** The replay after a crash of a release that recorded no outputs fetches large values as calls do. A denial that a listing repeats still stops it, until the worker is started again.
+## A replay's large values
+
+**Seen.** By reading. The replay after a crash of a release that recorded no outputs fetches large values as calls do. So a denial that a listing repeated still stopped the worker.
+
+**Fix.** A fetch takes only two endpoints' word whenever its failure would stop the worker.
+
+**Test.** `a_replay_waits_for_a_value_that_one_endpoint_and_its_listing_deny` covers the read. No test runs such a replay on real workers.

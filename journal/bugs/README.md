@@ -281,9 +281,10 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H95](H95.md) | A loop over 30,000 entities once got no final reply | fixed |
 | [H98](H98.md) | A starved store got nearly all workers evicted | partly fixed |
 | [H99](H99.md) | Slow listings made the next recovery long | fixed |
-| [H100](H100.md) | Each new view forgot that the store was crowded | fixed |
+| [H100](H100.md) | Each new view forgot that the store was crowded | partly fixed |
 | [H101](H101.md) | A crashed `up --replicated` of fb3f8a36 did not open | fixed |
 | [H102](H102.md) | A backup that lacked only replies restored a cluster that refused new IDs | fixed |
+| [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
 
 ## Other broken promises
 
@@ -336,6 +337,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B49](B49.md) | A loop of calls through `self` was quadratic | fixed |
 | [B54](B54.md) | A correct cache made every call abort | fixed |
 | [B55](B55.md) | A backup failed on a store whose writes wait in one queue | fixed |
+| [B56](B56.md) | A purge that was paused failed, and called an object lost | fixed |
 
 ## Shortfalls that the documents admitted
 

@@ -309,6 +309,9 @@ pub(crate) struct StoreTuning {
     pub(crate) scrub_rate: f64,
     /// The least time between their requests, on average, since a store is often limited by those.
     pub(crate) scrub_request_gap: Duration,
+    /// How long a worker that finds objects missing waits to hear whether its view is over. Nothing commits
+    /// while the log does not answer, so this can outlast a restart of the log and a new connection.
+    pub(crate) view_check_wait: Duration,
     /// A small state is scrubbed only this often, in a new view and in an old one. S3 charges for requests.
     pub(crate) scrub_round_gap: [Duration; 2],
     /// An idle cluster cleans its store this often, which bounds how long a delayed upload stays.
@@ -405,7 +408,7 @@ pub(crate) struct BackupTuning {
     /// The default limit on a backup's reads, in MB a second. With everything on one disk, 50
     /// raised the sale's p99 by a tenth, which is all that is allowed: see `journal/backup.md`.
     pub(crate) megabytes_per_second: u32,
-    /// How many checkpoints a backup tries. A command that was paused loses its pin, and starts again
+    /// How many checkpoints a backup or another command tries. One that was paused loses its pin, and starts again
     /// from a newer one. If that keeps happening, an object is really lost.
     pub(crate) attempts: u32,
     /// How many objects `up --replicated` moves into its store at a time.
@@ -649,6 +652,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         damage_pause: Duration::from_secs(4),
         scrub_rate: 8e6,
         scrub_request_gap: Duration::from_millis(50),
+        view_check_wait: Duration::from_secs(20),
         scrub_round_gap: [Duration::from_secs(5), Duration::from_secs(120)],
         max_clean_gap: Duration::from_secs(5),
         first_worker_wait: Duration::from_secs(1),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Error, Listed, ObjectStore, Part};
+use crate::{Error, Listed, ObjectStore, Part, Writer};
 
 /// Makes every read [confirmed](ObjectStore::get_confirmed). It must be the innermost wrapper.
 pub struct Sceptical(pub Arc<dyn ObjectStore>);
@@ -29,5 +29,15 @@ impl ObjectStore for Sceptical {
 
     async fn delete(&self, name: &str) -> Result<(), Error> {
         self.0.delete(name).await
+    }
+}
+
+impl Writer {
+    /// The same writer, whose reads are [`Sceptical`].
+    #[must_use]
+    pub fn sceptical(&self) -> Self {
+        let mut writer = self.clone();
+        writer.snapshots = self.snapshots.through(Sceptical);
+        writer
     }
 }

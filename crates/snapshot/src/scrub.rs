@@ -4,7 +4,7 @@
 //! bytes under the same name. Otherwise its segments are reported as a [`Loss`], until the worker has
 //! saved them again from memory or the object is put back. Missing objects are reported by the audit.
 //! Either kind is [mended](crate::mend) as soon as nothing needs what it has lost. A [mirror](crate::mirror)
-//! that is damaged or missing is made again from its object.
+//! that is damaged or missing is made again from its object, but a missing one only if the store has room for it.
 //!
 //! A round over a large state takes hours. So every second object is a *suspect*, if there is one: an
 //! object in which any read has met damage. The others wait in a queue that outlives the view.
@@ -38,6 +38,9 @@ pub struct Scrub {
     unsound: BTreeSet<ObjectName>,
     /// Those objects, and the last checkpoint, when they were last mended.
     mended: (BTreeSet<ObjectName>, Epoch),
+    /// How many bytes a step may add to the store.
+    room: u64,
+    has_lacked_room: bool,
 }
 
 /// Objects in the order in which they were last checked, or else first seen.
@@ -71,6 +74,8 @@ impl Queue {
 pub struct Scrubbed {
     /// About how much it has read.
     pub bytes: u64,
+    /// How much it has added to the store.
+    pub added: u64,
     pub met_damage: bool,
     pub ends_round: bool,
 }
@@ -89,6 +94,8 @@ impl Writer {
             damaged,
             unsound: BTreeSet::new(),
             mended: Default::default(),
+            room: u64::MAX,
+            has_lacked_room: false,
         }
     }
 
@@ -115,6 +122,11 @@ impl Writer {
 }
 
 impl Scrub {
+    /// Limits what later steps add to the store. A mirror that may not fit waits for a later round.
+    pub fn set_room(&mut self, bytes: u64) {
+        self.room = bytes;
+    }
+
     /// Makes one request, unless it meets damage or finishes an object. Every error is transient.
     pub async fn step(&mut self) -> Result<Scrubbed, Error> {
         if self.present().is_none() {
@@ -123,6 +135,7 @@ impl Scrub {
         let Some(object) = self.present() else {
             return Ok(Scrubbed { ends_round: true, ..Scrubbed::default() });
         };
+        let room = self.room;
         let (bytes, met_damage) = match self.check_some(object).await {
             Err(error) if error.is_transient() => return Err(error),
             Err(_) => {
@@ -141,7 +154,8 @@ impl Scrub {
         if is_done {
             self.writer.snapshots.scrub_queue.lock().send_back(object);
         }
-        Ok(Scrubbed { bytes, met_damage, ends_round: is_done && self.waiting.is_empty() })
+        let (added, ends_round) = (room - self.room, is_done && self.waiting.is_empty());
+        Ok(Scrubbed { bytes, added, met_damage, ends_round })
     }
 
     fn present(&self) -> Option<ObjectName> {
@@ -253,7 +267,7 @@ impl Scrub {
         })
     }
 
-    async fn check_mirror(&self, object: ObjectName) -> Result<(u64, bool), Error> {
+    async fn check_mirror(&mut self, object: ObjectName) -> Result<(u64, bool), Error> {
         let snapshots = &self.writer.snapshots;
         let Some(contents) = self.writer.if_mirrored(object) else { return Ok((0, false)) };
         if let Some(bytes) = snapshots.intact_mirror(object, contents).await? {
@@ -261,6 +275,12 @@ impl Scrub {
         }
         // Earlier releases wrote none, so a missing one is no sign of damage.
         let is_damaged = !snapshots.read_mirror(object, Part::Last(1)).await?.is_empty();
+        if !is_damaged && contents.bytes > self.room {
+            if !std::mem::replace(&mut self.has_lacked_room, true) {
+                tracing::warn!("some snapshot objects have no mirror, since the store lacks room");
+            }
+            return Ok((0, false));
+        }
         let (step, mut stored, mut end) = (snapshots.tuning.scrub_bytes(), Vec::new(), 0);
         while stored.len() as u64 == end {
             let part = Part::Range(end..end + step);
@@ -273,7 +293,9 @@ impl Scrub {
         };
         let mirror = snapshots.spawner.run(encode).await;
         if let Some(mirror) = mirror.filter(|_| self.writer.if_mirrored(object).is_some()) {
+            let added = if is_damaged { 0 } else { mirror.len() as u64 };
             snapshots.store.put(&mirror_of(object), mirror).await?;
+            self.room = self.room.saturating_sub(added);
             if is_damaged {
                 tracing::warn!("the mirror of {object} was damaged, and has been repaired");
             }

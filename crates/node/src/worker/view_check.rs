@@ -43,7 +43,7 @@ impl ViewCheck {
                 sleep(TUNING.detection.pulse / 10).await;
             }
         };
-        _ = timeout(2 * TUNING.detection.overdue, catching_up).await;
+        _ = timeout(crate::tuning::TUNING.store.view_check_wait, catching_up).await;
         self.view.load(Acquire) > view
     }
 }

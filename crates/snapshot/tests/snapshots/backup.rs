@@ -10,12 +10,12 @@ use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{Placement, Secret, kind};
 use epochwright_snapshot::backup::{Backup, BackupError, Backups, Flaws, Keep, Trust};
-use epochwright_snapshot::{InlineSpawner, ObjectStore, Part, Snapshots, Tuning};
+use epochwright_snapshot::{InlineSpawner, ObjectStore, Part, Snapshots};
 use futures::channel::oneshot;
 use futures::executor::block_on;
 use futures::{FutureExt, pin_mut};
 
-use crate::cluster::{Cluster, Map};
+use crate::cluster::{Cluster, MIRRORED, Map};
 use crate::unreliable::{CallOutcome, Unreliable};
 
 const PARTITIONS: usize = 4;
@@ -25,11 +25,11 @@ pub(crate) struct Place(pub Arc<Unreliable>);
 
 impl Place {
     pub(crate) fn backups(&self) -> Backups {
-        Backups::new(self.0.clone(), Arc::new(InlineSpawner), Tuning::TINY)
+        Backups::new(self.0.clone(), Arc::new(InlineSpawner), MIRRORED)
     }
 
     pub(crate) fn snapshots(&self) -> Snapshots {
-        Snapshots::new(self.0.clone(), Arc::new(InlineSpawner), Tuning::TINY)
+        Snapshots::new(self.0.clone(), Arc::new(InlineSpawner), MIRRORED)
     }
 
     fn names(&self) -> BTreeSet<String> {
@@ -96,7 +96,7 @@ fn write_round(cluster: &mut Cluster, round: u8, value: u8) {
 }
 
 pub(crate) fn cluster_with(rounds: u8, value: u8) -> Cluster {
-    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 2));
+    let mut cluster = Cluster::new(MIRRORED, Placement::even(PARTITIONS as u32, 2));
     (0..rounds).for_each(|round| write_round(&mut cluster, round, value));
     cluster
 }
@@ -210,6 +210,11 @@ fn a_damaged_store_is_not_backed_up() {
     let mut bytes = block_on(store.get(name, Part::Last(u64::MAX))).unwrap().to_vec();
     bytes[10] ^= 1;
     block_on(store.put(name, bytes.into())).unwrap();
+    let with_mirror = Place::default();
+    with_mirror.take(&cluster).unwrap();
+    assert_eq!(with_mirror.restore(None).unwrap(), cluster.state);
+
+    block_on(store.delete(&format!("mirror-{name}"))).unwrap();
     assert!(place.take(&cluster).unwrap_err().to_string().contains(name));
     assert!(matches!(place.restore(None), Err(BackupError::Partial(_))));
 }
@@ -350,7 +355,7 @@ fn a_backup_that_succeeds_during_a_prune_is_whole_afterwards() {
 #[test]
 fn damage_to_a_large_value_ends_when_it_is_overwritten_or_deleted() {
     for replacement in [Some(vec![9; 300]), None] {
-        let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 1));
+        let mut cluster = Cluster::new(MIRRORED, Placement::even(PARTITIONS as u32, 1));
         (0..3).for_each(|n| cluster.write_large(&[n], Some(vec![n; 300])));
         cluster.checkpoint();
         cluster.flip_a_bit_in(&[1; 300]);
@@ -459,7 +464,7 @@ fn a_backup_of_an_earlier_state_that_ends_last_is_not_the_newest() {
 
 #[test]
 fn a_lost_object_is_not_needed_once_its_values_are_overwritten_or_deleted() {
-    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 1));
+    let mut cluster = Cluster::new(MIRRORED, Placement::even(PARTITIONS as u32, 1));
     (0..3).for_each(|n| cluster.write_large(&[n], Some(vec![n; 300])));
     cluster.checkpoint();
     // This checkpoint has the IDs, and the next only the values, as after a compaction.

@@ -70,3 +70,18 @@ fn nothing_is_deleted_if_any_manifest_or_pinned_one_stays_unreadable() {
         assert_eq!(cluster.stored_bytes(), before);
     }
 }
+
+/// A known issue: see journal/bugs/H100.md.
+#[test]
+#[should_panic(expected = "each view has added to the store")]
+fn views_that_announce_no_checkpoint_leave_nothing_behind() {
+    let mut cluster = with_garbage();
+    let sizes = [(); 4].map(|()| {
+        cluster.change_view(Placement::even(4, WORKERS));
+        cluster.write(0, b"ekey".to_vec(), Some(vec![0]));
+        cluster.stage().iter().for_each(|staged| block_on(staged.store()).unwrap());
+        cluster.clean();
+        cluster.stored_bytes()
+    });
+    assert!(sizes[3] <= sizes[1], "each view has added to the store: {sizes:?}");
+}

@@ -36,6 +36,9 @@ pub(crate) const NO_PARITY: Tuning =
 /// For tests that lose the only copy of something.
 pub(crate) const NO_MIRRORS: Tuning = Tuning { writes_mirrors: false, ..Tuning::DEFAULT };
 
+/// For seeded tests, which must meet mirrors too.
+pub(crate) const MIRRORED: Tuning = Tuning { writes_mirrors: true, ..Tuning::TINY };
+
 pub(crate) struct Cluster {
     pub store: Arc<Unreliable>,
     pub snapshots: Snapshots,

@@ -13,7 +13,7 @@ use epochwright_snapshot::{
 };
 use futures::executor::block_on;
 
-use crate::cluster::{Cluster, Map};
+use crate::cluster::{Cluster, MIRRORED, Map};
 use crate::repair::{read, round};
 
 /// What a worker gets from a load.
@@ -39,7 +39,7 @@ impl Sink for Loaded {
 }
 
 /// Small slices, so that a load also needs the segments' indexes.
-const SLICED: Tuning = Tuning { writes_mirrors: true, slice_bytes: 256, ..Tuning::TINY };
+const SLICED: Tuning = Tuning { slice_bytes: 256, ..MIRRORED };
 
 /// Each round overwrites and deletes some of what earlier ones wrote, in every kind.
 fn cluster(tuning: Tuning) -> Cluster {
@@ -60,6 +60,21 @@ fn cluster(tuning: Tuning) -> Cluster {
     }
     block_on(cluster.snapshots.clean(newest(&cluster))).unwrap();
     cluster
+}
+
+/// Asserts that no mirror has outlived its object, and that the mirrors alone are enough for a recovery.
+pub(crate) fn check_mirrors(cluster: &Cluster) {
+    let (store, only_mirrors) = (&cluster.store.objects, Arc::<MemoryStore>::default());
+    for (name, bytes) in mirrors(store) {
+        read(store, name.strip_prefix("mirror-").unwrap());
+        block_on(only_mirrors.put(&name, bytes)).unwrap();
+    }
+    let all = Vec::from_iter(0..cluster.state.len() as PartitionId);
+    let load = |snapshots: &Snapshots| {
+        block_on(snapshots.recovering().load_without_values::<Loaded>(newest(cluster), &all))
+    };
+    let from_mirrors = load(&Snapshots::new(only_mirrors, Arc::new(InlineSpawner), MIRRORED));
+    assert_eq!(from_mirrors, Ok(load(&cluster.snapshots).unwrap()));
 }
 
 fn newest(cluster: &Cluster) -> &Checkpoint {
@@ -168,6 +183,21 @@ fn a_scrub_makes_each_missing_or_damaged_mirror_again() {
             }
             assert!(objects(store) == sound);
         }
+    }
+}
+
+#[test]
+fn a_scrub_adds_mirrors_only_while_the_store_has_room() {
+    let cluster = cluster(Tuning::DEFAULT);
+    let (store, with_mirrors) = (&cluster.store.objects, cluster.stored_bytes());
+    mirrors(store).iter().for_each(|(name, _)| block_on(store.delete(name)).unwrap());
+    let without = cluster.stored_bytes();
+    for (room, expected) in [(0, without), (u64::MAX, with_mirrors)] {
+        for mut scrub in cluster.writers.iter().map(|writer| writer.scrub(0)) {
+            scrub.set_room(room);
+            round(&mut scrub);
+        }
+        assert_eq!(cluster.stored_bytes(), expected);
     }
 }
 

@@ -10,7 +10,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
-use crate::cluster::{Cluster, Map};
+use crate::cluster::{Cluster, MIRRORED, Map};
+use crate::mirror::check_mirrors;
+use crate::repair::read;
 use crate::unreliable::CallOutcome;
 
 const PARTITIONS: usize = 4;
@@ -69,11 +71,21 @@ struct World {
     compactions: Vec<(u64, Compaction)>,
     evicted_checkpoints: Vec<Staged>,
     writes: u8,
+    has_mirrors: bool,
 }
 
 impl World {
-    fn new() -> Self {
-        let cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 2));
+    fn run(tuning: Tuning, events: Vec<Event>) {
+        let mut world = Self::new(tuning);
+        for event in events {
+            world.apply(event);
+            world.check();
+        }
+        world.finish();
+    }
+
+    fn new(tuning: Tuning) -> Self {
+        let cluster = Cluster::new(tuning, Placement::even(PARTITIONS as u32, 2));
         Self {
             writers: cluster.writers.iter().map(|writer| (1, writer.clone())).collect(),
             cluster,
@@ -82,6 +94,7 @@ impl World {
             compactions: Vec::new(),
             evicted_checkpoints: Vec::new(),
             writes: 0,
+            has_mirrors: tuning.writes_mirrors,
         }
     }
 
@@ -198,7 +211,16 @@ impl World {
         clean().unwrap();
         assert_eq!(self.cluster.load_newest().unwrap(), self.cluster.state);
 
-        for Listed { name, bytes } in block_on(store.list()).unwrap() {
+        let mut objects = block_on(store.list()).unwrap();
+        let mut mirrors = Vec::new();
+        if self.has_mirrors {
+            check_mirrors(&self.cluster);
+            for Listed { name, .. } in objects.extract_if(.., |it| it.name.starts_with("mirror-")) {
+                mirrors.push((read(&*store, &name), name.clone()));
+                block_on(store.delete(&name)).unwrap();
+            }
+        }
+        for Listed { name, bytes } in objects {
             let object = block_on(store.get(&name, Part::Last(bytes))).unwrap();
             block_on(store.delete(&name)).unwrap();
             // The manifest of a worker with no partitions is read by clean-up alone.
@@ -206,6 +228,7 @@ impl World {
             assert!(is_needed, "{name} is an orphan");
             block_on(store.put(&name, object)).unwrap();
         }
+        mirrors.into_iter().for_each(|(bytes, name)| block_on(store.put(&name, bytes)).unwrap());
     }
 }
 
@@ -214,11 +237,15 @@ proptest! {
 
     #[test]
     fn announced_checkpoints_stay_restorable(events in vec(event(), 1..300)) {
-        let mut world = World::new();
-        for event in events {
-            world.apply(event);
-            world.check();
-        }
-        world.finish();
+        World::run(Tuning::TINY, events);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(48) })]
+
+    #[test]
+    fn announced_checkpoints_stay_restorable_from_their_mirrors(events in vec(event(), 1..300)) {
+        World::run(MIRRORED, events);
     }
 }

@@ -11,13 +11,14 @@ use bytes::Bytes;
 use epochwright_engine::testing::SeededRng;
 use epochwright_snapshot::backup::{BackupError, Backups};
 use epochwright_snapshot::{
-    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Snapshots, Tuning,
+    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Snapshots,
 };
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{maybe_done, poll_fn};
 
 use crate::backup::{Place, cluster_with, point};
+use crate::cluster::MIRRORED;
 
 /// One command's way to a store, which lets only so many requests through.
 struct Rationed {
@@ -83,7 +84,7 @@ fn two_runs_of_one_restore_both_give_the_log_the_stores_newest_epoch() {
     let (backup, _) = place.take(&cluster).unwrap();
     for seed in 0..700 {
         let store = Arc::<MemoryStore>::default();
-        let snapshots = |store| Snapshots::new(store, Arc::new(InlineSpawner), Tuning::TINY);
+        let snapshots = |store| Snapshots::new(store, Arc::new(InlineSpawner), MIRRORED);
         let restore = async |now: usize, target: Snapshots| {
             place.backups().restore(&backup, &target, 7, || 10_000 + now as u64).await.unwrap()
         };
@@ -107,7 +108,7 @@ fn two_backups_that_prune_keep_the_latest_state_that_either_finished() {
         let place = Place::default();
         place.take(&clusters[0]).unwrap();
         let finished = in_turns(seed, place.0.clone(), async |which, way| {
-            let backups = Backups::new(way, Arc::new(InlineSpawner), Tuning::TINY);
+            let backups = Backups::new(way, Arc::new(InlineSpawner), MIRRORED);
             let cluster = &clusters[1 + which];
             let checkpoint = cluster.announced.last().unwrap();
             backups.take(&cluster.snapshots, checkpoint, point(checkpoint), which as u32).await?;

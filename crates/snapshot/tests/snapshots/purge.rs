@@ -8,7 +8,8 @@ use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, retry};
+use crate::cluster::{Cluster, MIRRORED, retry};
+use crate::mirror::check_mirrors;
 
 const PARTITIONS: usize = 4;
 
@@ -58,10 +59,19 @@ fn unused_objects(cluster: &Cluster) -> BTreeSet<String> {
 
 #[test]
 fn a_purge_leaves_only_what_was_live_or_came_later() {
+    purge_among_changes(Tuning::TINY);
+}
+
+#[test]
+fn a_purge_leaves_no_mirror_of_what_it_has_removed() {
+    purge_among_changes(MIRRORED);
+}
+
+fn purge_among_changes(tuning: Tuning) {
     let mut removed = 0;
     for seed in 0..150 {
         let random = &mut StdRng::seed_from_u64(seed);
-        let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 2));
+        let mut cluster = Cluster::new(tuning, Placement::even(PARTITIONS as u32, 2));
         // Jobs take a few steps in each round, so they overlap checkpoints and each other.
         let mut jobs = Vec::new();
         let mut round = |cluster: &mut Cluster, purge_through: Epoch| {
@@ -100,6 +110,9 @@ fn a_purge_leaves_only_what_was_live_or_came_later() {
         assert_eq!(stored.difference(&allowed).next(), None, "seed {seed}");
         assert!(stored.is_superset(&live(&cluster)), "seed {seed}: the audit misses entries");
         assert!(cluster.load_newest().unwrap() == cluster.state, "seed {seed}");
+        if tuning.writes_mirrors {
+            check_mirrors(&cluster);
+        }
     }
     assert!(removed > 5000, "there were only {removed} dead entries to remove");
 }

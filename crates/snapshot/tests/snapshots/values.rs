@@ -2,7 +2,7 @@
 
 use epochwright_cluster::ProgressCounter;
 use epochwright_engine::{Absent, Partition, Placement, Secret};
-use epochwright_snapshot::{Check, Error, LoadProgress, ObjectStore, Part, Tuning};
+use epochwright_snapshot::{Check, Error, LoadProgress, ObjectStore, Part, Tuning, Writer};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::executor::block_on;
@@ -184,12 +184,16 @@ fn noise(seed: u32) -> Vec<u8> {
     bytes
 }
 
-/// A store of which only one endpoint answers.
-struct Lone(Arc<dyn ObjectStore>);
+/// A store of which only one endpoint answers, and whether its listing repeats a denial.
+struct Lone(Arc<dyn ObjectStore>, bool);
 
 #[async_trait::async_trait]
 impl ObjectStore for Lone {
     async fn get(&self, name: &str, part: Part) -> Result<bytes::Bytes, Error> {
+        if self.1 { self.0.get(name, part).await } else { self.get_confirmed(name, part).await }
+    }
+
+    async fn get_confirmed(&self, name: &str, part: Part) -> Result<bytes::Bytes, Error> {
         self.0.get(name, part).await.map_err(|_| Error::Doubted { object: name.into() })
     }
 
@@ -208,6 +212,15 @@ impl ObjectStore for Lone {
 
 #[test]
 fn an_object_that_may_be_lost_delays_only_its_own_values() {
+    fetch_from_a_lone_endpoint(false, Writer::clone);
+}
+
+#[test]
+fn a_replay_waits_for_a_value_that_one_endpoint_and_its_listing_deny() {
+    fetch_from_a_lone_endpoint(true, Writer::sceptical);
+}
+
+fn fetch_from_a_lone_endpoint(is_denial_repeated: bool, reader: fn(&Writer) -> Writer) {
     let mut cluster = Cluster::new(NO_PARITY, Placement::even(1, 1));
     for n in 0..2 {
         cluster.write(0, key("f", n), Some(noise(n)));
@@ -217,10 +230,11 @@ fn an_object_that_may_be_lost_delays_only_its_own_values() {
     let sound = block_on(store.get(name, Part::Last(u64::MAX))).unwrap();
     block_on(store.delete(name)).unwrap();
     let spawner = Arc::new(epochwright_snapshot::InlineSpawner);
-    cluster.snapshots =
-        epochwright_snapshot::Snapshots::new(store.clone(), spawner, NO_PARITY).through(Lone);
+    cluster.snapshots = epochwright_snapshot::Snapshots::new(store.clone(), spawner, NO_PARITY)
+        .through(|it| Lone(it, is_denial_repeated));
     cluster.change_view(Placement::even(1, 1));
-    let fetch = |n| block_on(cluster.writers[0].fetch_value(&absent(n, &noise(n)), true)).map(drop);
+    let writer = reader(&cluster.writers[0]);
+    let fetch = |n| block_on(writer.fetch_value(&absent(n, &noise(n)), true)).map(drop);
     assert!(fetch(1).is_ok() && fetch(0).unwrap_err().is_transient());
     block_on(store.put(name, sound)).unwrap();
     assert_eq!(fetch(0), Ok(()));

@@ -40,6 +40,14 @@ use crate::paced_store::PacedStore;
 use crate::tuning::TUNING;
 use crate::upgrade::check_of;
 
+/// A request for a large value.
+pub(super) struct Fetch {
+    pub(super) wanted: Absent,
+    pub(super) with_neighbours: bool,
+    /// The worker stops if the value is lost.
+    pub(super) is_essential: bool,
+}
+
 pub(super) struct Storage {
     application: Arc<dyn Application>,
     snapshots: VerifiedSnapshots,
@@ -59,7 +67,7 @@ pub(super) struct Storage {
     /// The engine bounds the number of open lookups.
     lookups: Option<mpsc::UnboundedSender<ReplyLookup>>,
     /// The worker bounds the number of open fetches.
-    fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
+    fetches: Option<mpsc::UnboundedSender<Fetch>>,
     loads: Vec<Task>,
     /// Tells the clean-up task which checkpoints to keep.
     clean: Option<watch::Sender<(Checkpoint, Vec<Checkpoint>)>>,
@@ -207,9 +215,9 @@ impl Storage {
         self.needed.notify_one();
     }
 
-    pub(super) fn fetch(&self, wanted: Absent, with_neighbours: bool) {
+    pub(super) fn fetch(&self, fetch: Fetch) {
         let queue = self.fetches.as_ref().expect("a view opens its snapshots before it runs");
-        drop(queue.send((wanted, with_neighbours)));
+        drop(queue.send(fetch));
         self.needed.notify_one();
     }
 

@@ -99,6 +99,12 @@ impl Room {
         self.usage.total + self.written * self.workers > self.share(percent)
     }
 
+    /// What this worker may add that frees nothing, and that no call waits for.
+    pub(super) fn spare(&self) -> u64 {
+        let free = self.share(TUNING.room.crowded_percent).saturating_sub(self.usage.total);
+        (free / self.workers).saturating_sub(self.written)
+    }
+
     fn is_much(&self, bytes: u64) -> bool {
         bytes * self.workers > self.share(TUNING.room.slack_percent)
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Event, Snapshot};
 use epochwright_cluster::{View, ViewNumber};
-use epochwright_engine::{Absent, Changes, Epoch, Found, PartitionId, ReplyLookup};
+use epochwright_engine::{Changes, Epoch, Found, PartitionId, ReplyLookup};
 use epochwright_snapshot::{Compaction, Error, Writer};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout_at};
 
+use super::Fetch;
 use super::backlog::{Backlog, watch_step};
 use super::pacer::Pacer;
 use super::retry::Retry;
@@ -79,13 +80,10 @@ impl Saver {
         batches.for_each_concurrent(TUNING.store.parallel_lookup_batches, &seek).await;
     }
 
-    /// Fetches large values. Each request names a value, and whether to fetch its neighbours too.
-    pub(super) async fn fetch(
-        &self,
-        writer: &Writer,
-        mut asked: mpsc::UnboundedReceiver<(Absent, bool)>,
-    ) {
-        let fetch = async |(wanted, with_neighbours): (Absent, bool)| {
+    pub(super) async fn fetch(&self, writer: &Writer, mut asked: mpsc::UnboundedReceiver<Fetch>) {
+        let sceptical = writer.sceptical();
+        let fetch = async |Fetch { wanted, with_neighbours, is_essential }| {
+            let writer = if is_essential { &sceptical } else { writer };
             let began = Instant::now();
             let found =
                 self.retry.until_available(|| writer.fetch_value(&wanted, with_neighbours)).await;
@@ -114,7 +112,9 @@ impl Saver {
                 }
             }
             if next_step <= Instant::now() && !is_resting {
+                scrub.set_room(self.room.borrow().spare());
                 let step = scrub.step().await.unwrap_or_default();
+                self.room.send_modify(|it| it.wrote(step.added));
                 let bytes = step.bytes + scrub.mend().await.unwrap_or_default();
                 let reading = Duration::from_secs_f64(bytes as f64 / tuning.scrub_rate);
                 next_step = Instant::now() + reading.max(tuning.scrub_request_gap) * workers;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 
 use crate::club::{self, line};
-use crate::rig::{Rig, Started};
+use crate::rig::{Rig, Started, eventually};
 
 const LIMIT_MIB: u64 = 128;
 
@@ -56,5 +56,32 @@ fn no_change_of_view_takes_the_store_past_its_limit() {
             Started::by(rig.command(name).arg(format!("--store-limit={LIMIT_MIB}")))
         };
         ["worker-0", "worker-1"].repeat(3).into_iter().map(restart).collect()
+    });
+}
+
+/// As after an upgrade from a release without mirrors, with other files in place of a large state.
+#[test]
+fn the_scrub_adds_no_mirror_to_a_store_that_lacks_room() {
+    let rig = club::start(&[]);
+    rig.client.insist(&[club::join("ada", "a", "bo")]);
+    club::run(&rig, &["export", "--entity", "member"]);
+    let names = ["worker-0", "worker-1"];
+    names.iter().for_each(|name| rig.cluster.freeze(name).unwrap());
+    names.iter().for_each(|name| rig.cluster.kill(name).unwrap());
+    let mirrors = || {
+        let objects = fs::read_dir(rig.path("store")).unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(objects.filter(|it| it.to_str().unwrap().contains("/mirror-v")))
+    };
+    let old = mirrors();
+    old.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let other = fs::File::create(rig.path("store").join("other")).unwrap();
+    other.set_len((LIMIT_MIB << 20) / 10 * 7).unwrap();
+    let limit = format!("--store-limit={LIMIT_MIB}");
+    let _workers = names.map(|name| Started::by(rig.command(name).arg(&limit)));
+    eventually("a scrub", || {
+        club::run(&rig, &["export", "--entity", "member"]);
+        let has_passed = names.iter().any(|name| rig.log(name).contains("the store lacks room"));
+        assert!(mirrors().iter().all(|path| !old.contains(path)), "a mirror was added");
+        has_passed.then_some(())
     });
 }
