@@ -78,8 +78,9 @@ fn the_scrub_adds_no_mirror_to_a_store_that_lacks_room() {
     other.set_len((LIMIT_MIB << 20) / 10 * 7).unwrap();
     let limit = format!("--store-limit={LIMIT_MIB}");
     let _workers = names.map(|name| Started::by(rig.command(name).arg(&limit)));
+    // A view's scrub begins with its first checkpoint.
+    club::run(&rig, &["export", "--entity", "member"]);
     eventually("a scrub", || {
-        club::run(&rig, &["export", "--entity", "member"]);
         let has_passed = names.iter().any(|name| rig.log(name).contains("the store lacks room"));
         assert!(mirrors().iter().all(|path| !old.contains(path)), "a mirror was added");
         has_passed.then_some(())
