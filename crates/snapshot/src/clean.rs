@@ -13,6 +13,9 @@
 //! None of this depends on the time, on the current members, or on the checkpoint being recent. An
 //! evicted worker that resumes minutes later still deletes only garbage.
 //!
+//! But the store may since have been emptied, and given to a restored cluster, whose names follow another
+//! chain. So clean-up believes only a listing that has the manifests by which it judges.
+//!
 //! A command that reads one checkpoint for a long time *pins* it with a
 //! [`Lease`](epochwright_cluster::Lease). Clean-up then keeps that checkpoint's objects, and nothing
 //! else on its account.
@@ -34,10 +37,12 @@ pub struct Cleaned {
     pub kept_bytes: u64,
 }
 
-/// What clean-up must keep. It never goes out of date, so a clean-up can be repeated without reading it again.
+/// What clean-up must keep. A clean-up can be repeated without reading it again.
 pub struct Kept {
     view: ViewNumber,
     epoch: Epoch,
+    /// The objects that have the manifests.
+    sources: Vec<String>,
     manifests: BTreeMap<WorkerIndex, Manifest>,
     named: BTreeSet<ObjectName>,
 }
@@ -74,7 +79,8 @@ impl Snapshots {
             }
         }
         manifests.values_mut().for_each(|it| (it.partitions, it.objects) = Default::default());
-        Ok(Kept { view: oldest.view.number, epoch: oldest.epoch, manifests, named })
+        let sources = manifests.keys().map(|it| ObjectName::of(oldest, *it).to_string()).collect();
+        Ok(Kept { view: oldest.view.number, epoch: oldest.epoch, sources, manifests, named })
     }
 
     pub async fn clean_all_but(&self, oldest: &Kept) -> Result<Cleaned, Error> {
@@ -87,11 +93,15 @@ impl Snapshots {
             }),
         };
 
-        let (mut dead, kept): (Vec<_>, Vec<_>) =
-            self.store.list().await?.into_iter().partition(|o| {
-                ObjectName::of_listed(&o.name)
-                    .is_some_and(|name| too_old(name) && !named.contains(&name))
-            });
+        let listed = self.store.list().await?;
+        let names = BTreeSet::from_iter(listed.iter().map(|it| &it.name));
+        if let Some(object) = oldest.sources.iter().find(|it| !names.contains(it)) {
+            return Err(Error::Missing { object: object.clone() });
+        }
+        let (mut dead, kept): (Vec<_>, Vec<_>) = listed.into_iter().partition(|o| {
+            ObjectName::of_listed(&o.name)
+                .is_some_and(|name| too_old(name) && !named.contains(&name))
+        });
         dead.sort_unstable();
         let cleaned = Cleaned {
             objects: dead.len(),

@@ -71,6 +71,17 @@ fn nothing_is_deleted_if_any_manifest_or_pinned_one_stays_unreadable() {
     }
 }
 
+#[test]
+fn a_worker_that_has_outlived_its_cluster_deletes_nothing_of_the_next_one() {
+    let (mut old, next) = (with_garbage(), with_garbage());
+    old.change_view(Placement::even(4, WORKERS));
+    old.checkpoint();
+    let kept = block_on(old.snapshots.kept(old.announced.last().unwrap(), &[])).unwrap();
+    let before = next.stored_bytes();
+    assert!(block_on(next.snapshots.clean_all_but(&kept)).is_err());
+    assert_eq!(next.stored_bytes(), before);
+}
+
 /// A known issue: see journal/bugs/H100.md.
 #[test]
 #[should_panic(expected = "each view has added to the store")]
