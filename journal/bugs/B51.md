@@ -10,6 +10,8 @@
 
 **Test.** `a_worker_that_wakes_in_its_audit_reports_no_loss`.
 
-**Cost.** A real loss is reported one request later, or 4 s later if the log does not answer.
+**Cost.** A real loss is reported one request later, or 20 s later if the log does not answer.
 
-**Limits.** A woken worker that cannot reach the log for those 4 s still gives the false alarm.
+At first that wait was 4 s, which a busy machine could use up. With the log silent for 6 s instead of one, the test then failed twice in two runs, and now passed twice.
+
+**Limits.** A woken worker that cannot reach the log for those 20 s still gives the false alarm.

@@ -68,3 +68,5 @@ The case on the real Ceph had been dropped for a weaker one on a folder. It is b
 **Cost.** Only a run shows what a call writes, so one that waits runs again in each epoch, within its time budget, and gets `retry` after 128. With live data at 30% of the limit, such batches committed about 8 MB in each round of compaction and clean-up, which took 4 to 10 s. Without `--store-limit`, nothing changes.
 
 **Limits.** One transaction may write 64 MiB whatever the limit is, so a store must have that much to spare for each worker.
+
+With the bound on an epoch's writes taken out, `no_epoch_takes_the_store_past_its_limit` failed with 153 of 128 MiB.

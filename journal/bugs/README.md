@@ -54,6 +54,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L44](L44.md) | `--keep-for` removed fresh backups when a standstill ended | fixed |
 | [L43](L43.md) | A change to an `attrs` record that was passed through `self` was lost | fixed |
 | [L45](L45.md) | An accepted replay lost its events | fixed |
+| [L46](L46.md) | A worker of the old cluster deleted a restored cluster's objects | fixed |
+| [L47](L47.md) | One lost object locks an entity that has long indexed values | open |
 
 ## Wrong answers
 
@@ -357,6 +359,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W106](W106.md) | `import` ran a row twice after the IDs were numbered again | fixed |
 | [W107](W107.md) | The second of two records with one ID could win | fixed |
 | [W108](W108.md) | A purge missed the action that an `undo` had started | fixed |
+| [W123](W123.md) | A purge missed the action that followed an `undo`'s action | fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |

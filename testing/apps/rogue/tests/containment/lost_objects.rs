@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use crate::club::{self, join, run};
+use serde_json::json;
+
+use crate::club::{self, join, line, run};
 use crate::rig::{Rig, eventually};
 
 #[test]
@@ -38,4 +40,28 @@ fn a_cluster_recovers_without_its_objects_and_then_without_its_mirrors() {
         });
         assert_eq!(export(&rig), before);
     }
+}
+
+/// A known issue: see journal/bugs/L47.md.
+#[test]
+#[should_panic(expected = "it cannot be changed")]
+fn an_entity_with_a_long_indexed_value_can_be_changed_after_a_loss() {
+    let mut rig = club::start(&[]);
+    // The field is small, but the entity's copy of its entry is not.
+    let joined = rig.client.insist(&[line(
+        "join",
+        "ada",
+        "join",
+        json!({"email": "a".repeat(250), "friend": "bo"}),
+    )]);
+    assert_eq!(joined[0]["outcome"], "committed");
+    run(&rig, &["export", "--entity=member"]);
+    rig.cluster.kill_everything().unwrap();
+    let objects = fs::read_dir(rig.path("store")).unwrap().map(Result::unwrap);
+    let objects = objects.filter(|it| it.file_name().to_str().unwrap().starts_with('v'));
+    objects.for_each(|it| fs::remove_file(it.path()).unwrap());
+    rig.cluster.start_again(&club::OPTIONS).unwrap();
+    let visit = |key| [line(key, key, "visit", json!({}))];
+    rig.client.insist(&visit("bo"));
+    assert!(rig.client.attempt(&visit("ada")).is_some(), "it cannot be changed");
 }
