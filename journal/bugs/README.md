@@ -287,6 +287,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H101](H101.md) | A crashed `up --replicated` of fb3f8a36 did not open | fixed |
 | [H102](H102.md) | A backup that lacked only replies restored a cluster that refused new IDs | fixed |
 | [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
+| [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
 
 ## Other broken promises
 

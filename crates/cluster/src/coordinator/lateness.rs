@@ -22,7 +22,7 @@ const MAX_NOISE: f32 = 0.85;
 /// Noise excuses this many times its average, since its peaks pass before a move has paid.
 const MARGIN: f32 = 4.0;
 /// The cost of a member that runs for half of the time.
-const SEVERE: f32 = 1.0;
+pub(super) const SEVERE: f32 = 1.0;
 /// A greater cost counts as this one, so that a single pause is not worth a move.
 const MAX_COST: f32 = 2.0;
 
@@ -74,8 +74,8 @@ impl Lateness {
             account.proven = baseline.probe_cost(heard).min(MAX_COST);
             let seen = baseline.lost_time_cost(heard).max(waited(&heard.member));
             account.cost = seen.max(account.proven).min(MAX_COST);
-            if baseline.still_seems_slow(heard, 1.0 + SEVERE) {
-                account.proven = account.proven.max(SEVERE);
+            if let Some(cost) = baseline.severe_probe_cost(heard) {
+                account.proven = cost.min(MAX_COST);
             }
         }
         let noise = (MARGIN * (baseline.lost_time + self.noise(elapsed)))

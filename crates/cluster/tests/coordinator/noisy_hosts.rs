@@ -1,5 +1,7 @@
 //! Relief where every machine is slow now and then. `journal/relief.md` derives the models.
 
+use std::time::Duration;
+
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -116,4 +118,30 @@ fn a_stopped_worker_goes_although_its_loss_stands_out_only_now_and_then() {
     });
     assert!(seconds.is_some_and(|it| it < 10), "{seconds:?}");
     assert_eq!(rig.members(), Vec::from_iter(1..6));
+}
+
+#[test]
+fn a_stopped_worker_goes_although_the_others_keep_losing_a_fifth_of_their_time() {
+    for share in [0.85, 0.8, 0.75] {
+        let mut rig = Rig::running_on_machines(6, 1).quiet();
+        rig.workers.iter_mut().for_each(|it| (it.engine_share, it.cpu_probe_share) = (share, 0.95));
+        assert_eq!(rig.run(3000), 0);
+        (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (0.56, 0.35);
+        rig.workers[0].oversleep = Duration::from_millis(5);
+        assert_eq!((rig.run(3000), rig.members()), (1, Vec::from_iter(1..6)), "at {share}");
+    }
+}
+
+/// It has the hot key, so it loses the most time. Its probes are slow only for a moment.
+#[test]
+fn a_busy_worker_in_such_a_crowd_stays() {
+    let mut rig = Rig::running_on_machines(6, 1).quiet();
+    rig.workers.iter_mut().for_each(|it| (it.engine_share, it.cpu_probe_share) = (0.8, 0.95));
+    rig.workers[0].engine_share = 0.56;
+    for _ in 0..20 {
+        for (share, millis) in [(0.35, 500), (0.95, 2500)] {
+            rig.workers[0].cpu_probe_share = share;
+            assert_eq!(rig.run(millis), 0);
+        }
+    }
 }

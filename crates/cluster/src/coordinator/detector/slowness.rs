@@ -17,6 +17,7 @@
 use std::time::Duration;
 
 use crate::coordinator::heartbeats::ClusterHealth;
+use crate::coordinator::lateness::SEVERE;
 use crate::tuning::TUNING;
 use crate::{Heartbeat, Member};
 
@@ -74,10 +75,19 @@ impl<'a> Baseline<'a> {
         probes.filter(|_| self.is_held_back(member)).map_or(0.0, |(own, usual)| own / usual - 1.0)
     }
 
-    /// Whether its probes take so many times the usual one, and it loses clearly more time than is usual.
-    pub(crate) fn still_seems_slow(&self, member: &Heartbeat, factor: f32) -> bool {
-        member.self_check.lost_time > TUNING.detection.lost_time + self.lost_time
-            && member.self_check.cpu_probe_slowdown > self.slowdown.map(|usual| usual * factor)
+    /// The same, if its probes take over twice the usual time and it loses clearly more time than is usual. A
+    /// process that is often stopped sees only a part of its loss, which need not be twice the usual one.
+    ///
+    /// While most probes are slow, they show no more than that it has not recovered.
+    pub(crate) fn severe_probe_cost(&self, member: &Heartbeat) -> Option<f32> {
+        let usual = self.slowdown?;
+        let cost = member.self_check.cpu_probe_slowdown? / usual - 1.0;
+        let loses_more = member.self_check.lost_time > TUNING.detection.lost_time + self.lost_time;
+        (loses_more && cost > SEVERE).then_some(if usual < TUNING.detection.held_back {
+            cost
+        } else {
+            SEVERE
+        })
     }
 
     /// Whether at least half of a machine's members lose much time.
@@ -112,7 +122,11 @@ impl<'a> Baseline<'a> {
     pub(super) fn wants_cpu_probes(&self) -> bool {
         let limit = self.slowdown.unwrap_or(1.0) * TUNING.detection.slowdown;
         let mut members = self.health.heard.iter();
-        members.any(|it| self.loses_time(it) || it.self_check.cpu_probe_slowdown > Some(limit))
+        members.any(|it| {
+            self.loses_time(it)
+                || self.severe_probe_cost(it).is_some()
+                || it.self_check.cpu_probe_slowdown > Some(limit)
+        })
     }
 
     fn loses_time(&self, member: &Heartbeat) -> bool {
