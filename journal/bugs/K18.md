@@ -29,7 +29,8 @@ A cut needs every member. So a version's own cut proves that it was allowed to t
 ## What is left
 
 **Still open** for a version that crashed under an earlier release before its first checkpoint. Its types were never recorded, and its build is lost, so nothing can check its writes.
+We considered taking them unchecked. But the log names a field only by a number. A version that had renamed a field or changed its type would leave writes that the next one ignores or misreads, and nobody would be told. Running the calls again changes only replies, and only with the operator's consent.
 
 **Still open. A release that recorded no outputs crashed, with code that is not deterministic. No fix is possible.** Say that a call stored and returned 32 random bytes. The log has the call and a digest of 8 bytes, and no checkpoint has the result.
 Many results fit the same disks, so no recovery can know which one the client got. It can only stop, which is the default, or go on with another. A clean stop before the upgrade avoids this.
-The scenario `accepted_divergence` shows it.
+The scenario `accepted_divergence` shows it, and `another_version_repeats_a_reply_that_an_earlier_release_gave` is expected to fail.

@@ -12,6 +12,18 @@
 
 **Cost.** Those epochs' events can appear twice. The two runs' events may share a position and differ.
 
-**Limits.** Say that the cluster crashes again before the accepted state has a checkpoint, and that the next replay agrees with the first run after all. Events that the first run had not yet published are then dropped, since the cuts between do not list them. We found that by reading.
+## A second crash
 
-**Still open.** By reading, a second crash before the first checkpoint can still drop those events. No test shows that.
+**Found** by reading, and then shown by the tests below.
+
+**Seen.** A replay differed, and the cluster crashed again before its checkpoint. The next replay agreed with the first run after all. The events that the first run had not yet published never appeared.
+
+**Cause.** The cuts between the crashes said that everything was published, but they spoke of the other replay's events. They have no outputs, so the recovery took them for idle epochs of its own state.
+
+**Fix.** A view whose replay differed records no outputs before its checkpoint. So while any epoch since the checkpoint may have been replayed, a recovery believes only those of its other cuts that have outputs. Each cut speaks of all earlier events, so skipping one loses nothing.
+We first meant to have such a view repeat the first run's list of unpublished topics. That list lacks the topics of the last epoch.
+
+**Test.** `a_second_crash_loses_no_event_whichever_result_the_next_replay_gives` and `nor_does_a_crash_after_a_replay_that_agreed_and_ran_more_calls`. Both failed without the fix. We did not run the second crash on real processes,
+and no test covers a first run that had outputs but no recorded types.
+
+**Cost.** After two crashes in a row with no checkpoint between them, of which the first was under an earlier release, the last epochs' events can appear once more.

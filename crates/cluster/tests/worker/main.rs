@@ -25,7 +25,7 @@
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `run-intending MS W..` | let that time pass in silence, with a call and an intent for that view every 100 ms |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
-//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `audits`, `feeds`, or `W`'s control reads |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `audits`, `events`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `log-space enough`, `log-space short`, `log-space spent` | tell all workers what is left on the log's disks |
 //! | `refuse-work` | the log refuses the held cuts of epochs that have started work, and drops the others |
@@ -36,6 +36,7 @@
 //! | `prepared W` | whether it would tell a coordinator that it is ready for the intent |
 //! | `status` | what each worker would tell a coordinator |
 
+mod accepted_replays;
 mod counter;
 mod world;
 

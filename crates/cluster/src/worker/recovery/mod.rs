@@ -36,6 +36,9 @@ pub(super) struct Recovery {
     last: Epoch,
     /// A replay has differed from the first run. Later writes came from another state, and are not redone.
     has_diverged: bool,
+    /// An earlier view may have accepted such a replay, and crashed before its checkpoint. Its cuts are then
+    /// blank, and speak of other events than those that this recovery finds.
+    doubts_blank_cuts: bool,
     /// The transactions that the last replayed epoch left to the next.
     deferred: u64,
     began: Duration,
@@ -57,6 +60,14 @@ fn last_to_redo(cx: &Context, epoch: Epoch) -> Epoch {
     let later = cx.history.cuts(epoch + 1..=Epoch::MAX);
     let last = later.take_while(|cut| cx.can_redo(cut)).last();
     last.map_or(epoch, |cut| cut.epoch)
+}
+
+/// Whether the recovery of some version would run an epoch since the checkpoint again.
+fn may_have_been_replayed(cx: &Context) -> bool {
+    let lacks_types =
+        |cut: &Cut| cut.binds_version() && !cx.history.log().has_types_of(cut.application);
+    let mut cuts = cx.history.cuts(cx.history.base() + 1..=Epoch::MAX);
+    cuts.any(|cut| cut.outputs.is_none() || lacks_types(cut))
 }
 
 /// Checks, before any replay, that this worker can replay the cuts after the checkpoint.
@@ -125,6 +136,7 @@ impl Recovery {
             stage: Stage::Redoing(target),
             last: cx.history.last_epoch(),
             has_diverged: false,
+            doubts_blank_cuts: may_have_been_replayed(cx),
             deferred: 0,
             began: cx.now.elapsed,
             times,
@@ -184,7 +196,7 @@ impl Recovery {
             self.times.load = cx.now.elapsed - self.began;
         }
         let is_filled = self.redo.advance(cx, mailbox, &mut self.membership, replicas, target)?;
-        if replicas.catch_up(cx) {
+        if replicas.catch_up(cx, self.doubts_blank_cuts) {
             return Ok(true);
         }
         let is_promoted = is_filled && replicas.promote(cx, target);

@@ -182,11 +182,11 @@ impl Replicas {
     }
 
     /// Applies some writes to the owned partitions, and returns whether there were any.
-    pub(super) fn catch_up(&mut self, cx: &mut Context) -> bool {
+    pub(super) fn catch_up(&mut self, cx: &mut Context, doubts_blank_cuts: bool) -> bool {
         let (mut room, mut has_applied) = (URGENT_SLICE_BYTES, false);
         for replica in self.all.values_mut().filter(|replica| replica.role == Role::Owner) {
             while room > 0 && replica.can_apply() {
-                self.checks.add(replica.apply(&cx.history, &mut room));
+                self.checks.add(replica.apply(&cx.history, &mut room, doubts_blank_cuts));
                 has_applied = true;
             }
         }

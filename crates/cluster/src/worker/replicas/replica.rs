@@ -169,8 +169,13 @@ impl Replica {
     }
 
     /// Applies at least one epoch, and stops at a checkpoint or when `room` is used up. Returns the
-    /// changes of that checkpoint.
-    pub(super) fn apply(&mut self, history: &History, room: &mut usize) -> Option<Changes> {
+    /// changes of that checkpoint. If it `doubts_blank_cuts`, only a cut with outputs drops published events.
+    pub(super) fn apply(
+        &mut self,
+        history: &History,
+        room: &mut usize,
+        doubts_blank_cuts: bool,
+    ) -> Option<Changes> {
         let Contents::Held(standby) = &mut self.contents else { panic!("it has no contents") };
         assert!(self.at < self.reach, "a replica goes beyond its writes");
         let (first, mut parts) = (self.at + 1, Vec::new());
@@ -192,7 +197,9 @@ impl Replica {
             standby.redo(&Vec::from_iter(parts.iter().map(|part| &part[..])));
         }
         for cut in history.cuts(first..=last.epoch) {
-            standby.close_epoch(cut.epoch, &cut.events.unpublished);
+            if !doubts_blank_cuts || cut.binds_version() {
+                standby.close_epoch(cut.epoch, &cut.events.unpublished);
+            }
             if let Some(announced) = &cut.checkpoint {
                 standby.release(announced.epoch);
             }

@@ -100,7 +100,7 @@ impl Replicas {
                     self.sweep.next = *id;
                     return;
                 }
-                self.checks.add(replica.apply(&cx.history, &mut room));
+                self.checks.add(replica.apply(&cx.history, &mut room, false));
             }
         }
         // The first replicas have not seen what arrived during the sweep.

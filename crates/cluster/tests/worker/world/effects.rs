@@ -27,6 +27,7 @@ impl World {
             Effect::ClaimStore(_) => "claims",
             Effect::InspectStore(_) => "listings",
             Effect::Audit { .. } => "audits",
+            Effect::Publish { .. } => "events",
             _ => "",
         };
         if self.held.contains(kind) {

@@ -1,0 +1,67 @@
+//! What `--accept-replay-through` keeps of the promises, after a crash under an earlier release.
+
+use crate::world::World;
+
+/// Runs commands that are separated by semicolons, and returns what they print.
+fn run(world: &mut World, commands: &str) -> String {
+    goldenscript::generate(world, &format!("{}\n---\n", commands.replace("; ", "\n"))).unwrap()
+}
+
+/// The call r1 has returned 1 in epoch 3, which has no outputs. Its event has not been published.
+fn after_the_crash() -> World {
+    let mut world = World::default();
+    run(&mut world, "start a record-from=1000; view a; run 50");
+    let first = run(&mut world, "hold events; call-event r1; run 50; kill a; lose-held");
+    assert!(first.contains("answers r1 = 1, from epoch 3") && !first.contains("publishes"));
+    run(&mut world, "release events");
+    world
+}
+
+/// A replay in which r1 returns 2 publishes that, and crashes before its checkpoint.
+fn differ_and_crash(world: &mut World) {
+    let start = "hold saves; start a stride=2 accept-through=1000; view a; run 300";
+    let printed = run(world, &format!("{start}; kill a; lose-held; release saves"));
+    assert!(printed.contains(r#""value":2}"#) && !printed.contains("announces"), "{printed}");
+}
+
+#[test]
+fn a_second_crash_loses_no_event_whichever_result_the_next_replay_gives() {
+    for (options, result) in [("", 1), ("accept-through=3", 1), ("stride=3 accept-through=1000", 3)]
+    {
+        let mut world = after_the_crash();
+        differ_and_crash(&mut world);
+        let printed = run(&mut world, &format!("start a {options}; view a; run 300"));
+        assert!(printed.contains(&format!(r#""value":{result}}}"#)), "it is lost:\n{printed}");
+    }
+}
+
+#[test]
+fn nor_does_a_crash_after_a_replay_that_agreed_and_ran_more_calls() {
+    let mut world = after_the_crash();
+    run(&mut world, "hold saves events; start a; view a; run 50; call-event r2; run 50");
+    run(&mut world, "kill a; lose-held; release saves events");
+    differ_and_crash(&mut world);
+    let printed = run(&mut world, "start a; view a; run 300");
+    let publishes = |value| printed.contains(&format!(r#""value":{value}}}"#));
+    assert!(publishes(1) && publishes(2), "they are lost:\n{printed}");
+}
+
+#[test]
+fn the_events_are_not_published_again_once_a_checkpoint_follows_them() {
+    let mut world = after_the_crash();
+    differ_and_crash(&mut world);
+    run(&mut world, "start a; view a; run 300; kill a");
+    let printed = run(&mut world, "start a; view a; run 300");
+    assert!(printed.contains("runs in view 4") && !printed.contains("publishes"), "{printed}");
+}
+
+/// A known issue: see `journal/bugs/K18.md`.
+#[test]
+#[should_panic(expected = "the reply has changed")]
+fn another_version_repeats_a_reply_that_an_earlier_release_gave() {
+    let mut world = after_the_crash();
+    run(&mut world, "start a version=2 stride=2 accept-through=1000; view a; run 300");
+    let printed = run(&mut world, "call-event r1; run 50");
+    assert!(printed.contains("answers r1"), "{printed}");
+    assert!(printed.contains("answers r1 = 1"), "the reply has changed");
+}
