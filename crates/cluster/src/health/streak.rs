@@ -188,6 +188,39 @@ fn screens_after_kills(kills: u64) -> bool {
     streak.screens()
 }
 
+/// The most crashes after a calm until screening starts, if each of the first ten may follow a cut with input
+/// or may not. Also the most in a row without such a cut. One more crash then holds the input back.
+#[cfg(test)]
+fn most_crashes_until_screening() -> (u32, u32) {
+    let crashes = |follows_input: u32| {
+        let (mut streak, mut in_a_row) = (Streak::default(), 0);
+        [0, 20_000_000].into_iter().for_each(|time| streak.cut(time));
+        let last = (0..32).find(|crash| {
+            if follows_input >> crash & 1 == 1 {
+                streak.cut(20_000_000);
+                (streak.has_committed, in_a_row) = (true, 0);
+            }
+            streak.fail(Loss::Partial);
+            in_a_row += 1;
+            streak.screens()
+        });
+        (last.expect("screening starts") + 1, in_a_row)
+    };
+    (0..1 << 10).map(crashes).fold((0, 0), |most, it| (most.0.max(it.0), most.1.max(it.1)))
+}
+
+#[test]
+fn screening_starts_by_the_seventh_crash_and_by_the_third_without_a_commit() {
+    assert_eq!(most_crashes_until_screening(), (7, 3));
+}
+
+/// A known issue: see `journal/bugs/K49.md`.
+#[test]
+#[should_panic(expected = "it takes more workers")]
+fn input_that_kills_after_its_cut_is_screened_after_three_crashes() {
+    assert!(most_crashes_until_screening().0 <= 3, "it takes more workers");
+}
+
 #[test]
 fn a_few_quick_kills_with_commits_between_them_start_no_screening() {
     assert_eq!([6, 7].map(screens_after_kills), [false, true]);
