@@ -8,7 +8,7 @@
 
 A reader could instead search backwards for the newest checkpoint. It would miss the leases before that, and every kind of node would need the search.
 
-**Test.** The scenario `trimming_behind_a_slow_audit`. [On real processes](../partly-slow-store.md#with-24-workers-on-quiet-cores), a recovery took 12.9 s after six minutes without a listing. It now takes 3.5 s after ten.
+**Test.** The scenario `trimming_behind_a_slow_audit`, which fails without the fix, since nothing is trimmed. [On real processes](../partly-slow-store.md#with-24-workers-on-quiet-cores), a recovery took 12.9 s after six minutes without a listing. It now takes 3.5 s after ten.
 
 **Cost.** If that audit then finds a loss, the log no longer reaches back to the last whole checkpoint. No recovery or command reads those records.
 
