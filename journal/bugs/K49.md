@@ -24,12 +24,12 @@ Input can end a worker with the same signal as an operator does, as when it fill
 
 ## The cost for bad input
 
-The guarantees promised that commits resume after four crashes. Since the fix above, it can be eight, if each of the first five follows a cut with input. At most four come in a row without such a cut.
+The guarantees promised that commits resume after four crashes. Since the fix above, it can be eight, if four of them follow a cut with input. At most four come in a row without such a cut.
 
 | way back to four | why not |
 |---|---|
 | Take the fix back. | Three quick kills would again refuse millions of calls. That is an ordinary fault, and input that crashes the runtime needs a bug of ours. |
-| Excuse a death only after several cuts with input. | Cuts are appended ahead of the replies, so any number of them can follow the bad request's own. |
+| Excuse a death only after several cuts with input. | Cuts are appended ahead of the replies, so several can follow the bad request's own. |
 | Excuse only deaths by `SIGKILL`. | Coordinators do not learn the signal, and input that fills the memory causes the same one. |
 
 **Still open.** `screening_starts_by_the_seventh_crash_and_by_the_third_without_a_commit` tries every order of such crashes, and holds the bound. `input_that_kills_after_its_cut_is_screened_after_three_crashes` is expected to fail.

@@ -20,10 +20,14 @@
 
 **Cause.** The cuts between the crashes said that everything was published, but they spoke of the other replay's events. They have no outputs, so the recovery took them for idle epochs of its own state.
 
-**Fix.** A view whose replay differed records no outputs before its checkpoint. So while any epoch since the checkpoint may have been replayed, a recovery believes only those of its other cuts that have outputs. Each cut speaks of all earlier events, so skipping one loses nothing.
+**Fix.** A view whose replay differed records no outputs before its checkpoint. So while the option covers an epoch since the checkpoint that may have been replayed, a recovery believes only those later cuts that have outputs. Each cut speaks of all earlier events, so skipping one loses nothing.
 We first meant to have such a view repeat the first run's list of unpublished topics. That list lacks the topics of the last epoch.
+We then applied the rule with or without the option. Three seeds of the simulator failed, since ordinary recoveries published events again that a cut had reported. Purges rely on that never happening.
 
 **Test.** `a_second_crash_loses_no_event_whichever_result_the_next_replay_gives` and `nor_does_a_crash_after_a_replay_that_agreed_and_ran_more_calls`. Both failed without the fix. We did not run the second crash on real processes,
 and no test covers a first run that had outputs but no recorded types.
 
-**Cost.** After two crashes in a row with no checkpoint between them, of which the first was under an earlier release, the last epochs' events can appear once more.
+**Cost.** With the option, and after two crashes in a row with no checkpoint between them, of which the first was under an earlier release, the last epochs' events can appear once more.
+
+**Still open** if the option is taken away between the second crash and the next checkpoint, and the replay then agrees. Nothing in the log shows that a view's replay differed, so a whole fix needs a new field in its cuts.
+`nor_does_it_if_the_option_has_been_taken_away` is expected to fail.

@@ -62,12 +62,12 @@ fn last_to_redo(cx: &Context, epoch: Epoch) -> Epoch {
     last.map_or(epoch, |cut| cut.epoch)
 }
 
-/// Whether the recovery of some version would run an epoch since the checkpoint again.
-fn may_have_been_replayed(cx: &Context) -> bool {
+/// Whether the operator accepts any result of an epoch since the checkpoint that some version would run again.
+fn may_have_diverged(cx: &Context) -> bool {
     let lacks_types =
         |cut: &Cut| cut.binds_version() && !cx.history.log().has_types_of(cut.application);
     let mut cuts = cx.history.cuts(cx.history.base() + 1..=Epoch::MAX);
-    cuts.any(|cut| cut.outputs.is_none() || lacks_types(cut))
+    cuts.any(|cut| cx.is_waived(cut.epoch) && (cut.outputs.is_none() || lacks_types(cut)))
 }
 
 /// Checks, before any replay, that this worker can replay the cuts after the checkpoint.
@@ -136,7 +136,7 @@ impl Recovery {
             stage: Stage::Redoing(target),
             last: cx.history.last_epoch(),
             has_diverged: false,
-            doubts_blank_cuts: may_have_been_replayed(cx),
+            doubts_blank_cuts: may_have_diverged(cx),
             deferred: 0,
             began: cx.now.elapsed,
             times,
