@@ -8,7 +8,7 @@
 
 **Fix.** From the first epoch that differs, no event is dropped, so the new view publishes them all. Since [K18](K18.md), the case as it was found runs no call again. Only an earlier release's epochs are still replayed.
 
-**Test.** The scenario `accepted_divergence_with_events`.
+**Test.** The scenario `accepted_divergence_with_events`. We ran the first case again on real processes: the call stayed aborted, the order stayed unpaid, and so no event was due.
 
 **Cost.** Those epochs' events can appear twice. The two runs' events may share a position and differ.
 

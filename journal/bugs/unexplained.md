@@ -9,7 +9,7 @@ Each was seen in the runs that its account describes, and was not traced to a ca
 | K63 | `chaos --seed 4401 --replicated` had no verdict, since a topic kept answering 503. It passed later with more CPU time. | [The check of the promises](../promise-check.md#chaos) |
 | K64 | Nothing committed for 45 s after a second crash of all Kafka brokers. | [U11](U11.md), [a similar failure](../reproductions.md#put-down-to-the-load) |
 | K65 | New clusters of 96 workers on Ceph took 45 s to start, or had not started after minutes. One shrank to 21 workers without a fault. | [The commit path](../commit-path.md#what-is-left), [real clusters](../real-swaps.md#left-over-from-separate-machines), [separate machines](../separate-machines.md#also-seen-and-not-traced) |
-| K66 | A growth from 64 to 96 workers had not finished after 70 s, and a healthy worker was evicted. | [The whole sale](../whole-sale.md#in-turns-with-cd38d0cb) |
+| K66 | A growth from 64 to 96 workers had not finished after 70 s, and a healthy worker was evicted. | [The whole sale](../whole-sale.md#in-turns-with-cd38d0cb), and [a later trace](K66.md) |
 | K67 | Commits paused for 27 s after a lost zone, for 6.6 and 12.1 s on a flaky store, and for 4.4 s around a zone's cut. | [The lost zone](../commit-path.md#a-lost-zone), [H55](H55.md), [the cut](../standbys-first.md#why-a-returning-zone-paused-commits) |
 
 ## Later attempts
@@ -38,8 +38,11 @@ Each ran once on a release build, with eight cores to itself. The machine's othe
 | K62 | 34ad6f78 | [The slow store, and a crash of 24 workers](../partly-slow-store.md#with-24-workers-on-quiet-cores) | Commits resumed after 5.6 s. |
 | K63 | 34ad6f78 | `chaos --seed 4401 --replicated --read-rate 500`, for ten minutes | Every promise held, in 43 rounds and 5.2 million requests. The longest wait was 5.0 s. |
 | K65 | 34ad6f78 | A store that fails each worker in turn | **Reproduced and traced** as [H98](H98.md). That explains the shrinking in the slow store's third run, and may explain the one on Ceph. |
-| K66 | 05b7f8eb | A growth from 64 to 96 workers on Ceph, at 3,000 calls a second | **It had not finished after 120 s, and commits paused for about 40 s.** Nobody was evicted. Calls took 18 s even before the growth, so eight cores were probably too few. We did not keep the logs, and it is not traced. |
+| K66 | 05b7f8eb | A growth from 64 to 96 workers on Ceph, at 3,000 calls a second | **It had not finished after 120 s, and commits paused for about 40 s.** Nobody was evicted. Calls took 18 s even before the growth, so eight cores were probably too few. We did not keep the logs. |
+| K66 | 76318a91 | The same, and two controls | **Reproduced and traced** in [its own entry](K66.md). |
+| K67 | 76318a91 | A store that fails 60% of the requests of 16 workers, for 110 s | Nobody was evicted, and the longest gap was 0.2 s. |
+| K67 | 76318a91 with [H104](H104.md), a debug build | Nine losses of a zone just after a relief, while the store hung | The longest gap was 0.25 s. |
 
-K64 and K67 were not run.
+K64 and K67's cut of a zone were not run.
 
-**Still open.** K61 to K67. None has a test that is expected to fail, since we have seen them only on starved machines, and not at will.
+**Still open.** K61 to K65, and K67. None has a test that is expected to fail, since we have seen them only on starved machines, and not at will.

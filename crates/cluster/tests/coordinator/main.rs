@@ -378,6 +378,26 @@ fn a_spare_that_comes_and_goes_soon_stops_changing_the_intent() {
     assert_eq!(Vec::from_iter((0..6).map(flap)), [5, 5, 5, 4, 4, 4].map(Some));
 }
 
+/// A known issue: see `journal/bugs/K66.md`.
+#[test]
+#[should_panic(expected = "nobody has joined")]
+fn a_growth_goes_on_although_its_newcomers_pause_in_turns() {
+    let mut rig = Rig::running(4);
+    for spare in 4..36 {
+        rig.start(spare);
+        rig.workers[spare].preloads = false;
+    }
+    assert_eq!(rig.run(2000), 0);
+    for spare in (4..36).cycle().take(60) {
+        rig.frozen = vec![Worker(spare)];
+        if rig.run(500) > 0 {
+            return;
+        }
+        rig.workers.iter_mut().for_each(|it| it.preloads = true);
+    }
+    panic!("nobody has joined in 30 s");
+}
+
 #[test]
 fn a_move_waits_for_its_preloads_and_takes_in_latecomers() {
     let mut rig = Rig::running(3);
