@@ -19,6 +19,7 @@ Such a worker is also asked for new probes, so that one old probe cannot convict
 | after | 2.4, 3.0, 4.1 |
 | after, in the test with two views | 3.6, 2.6, 2.8 |
 | after, beside four processes that each spin for half of the time | 3.0, 3.8, 6.0 |
+| after, beside eight of those | 3.1, 3.6, 6.4 |
 
 **Cost.** On a crowded machine, a worker whose probes are slow for a second or more is now relieved more often.
 
