@@ -183,7 +183,7 @@ async fn name_an_address_too_early() -> (Replicas, String) {
 #[tokio::test]
 async fn an_address_that_was_named_too_early_under_an_earlier_release_gets_its_seat() {
     let (replicas, planned) = name_an_address_too_early().await;
-    gets_its_seat_after_an_upgrade(replicas, planned, Duration::MAX).await;
+    gets_its_seat_after_an_upgrade(replicas, planned).await;
 }
 
 /// A known issue: see journal/bugs/H66.md.
@@ -194,14 +194,10 @@ async fn also_if_the_holder_of_that_seat_had_rebooted() {
     replicas.switch_off(1).await;
     replicas.run(1);
     replicas.await_health().await;
-    gets_its_seat_after_an_upgrade(replicas, planned, Duration::from_secs(5)).await;
+    gets_its_seat_after_an_upgrade(replicas, planned).await;
 }
 
-async fn gets_its_seat_after_an_upgrade(
-    mut replicas: Replicas,
-    planned: String,
-    patience: Duration,
-) {
+async fn gets_its_seat_after_an_upgrade(mut replicas: Replicas, planned: String) {
     replicas.kill(0).await;
     fs::remove_file(replicas.folder(0).join("former-addresses")).unwrap();
     replicas.run(0);
@@ -209,7 +205,7 @@ async fn gets_its_seat_after_an_upgrade(
     replicas.lose_disk(1).await;
     let holder = std::mem::replace(&mut replicas.addresses[1], planned);
     replicas.run(1);
-    if timeout(patience, replicas.await_health()).await.is_err() {
+    if timeout(Duration::from_secs(5), replicas.await_health()).await.is_err() {
         replicas.kill(1).await;
         replicas.run_with(1, &["--replaces", &holder]);
         replicas.await_health().await;
