@@ -51,7 +51,7 @@ impl Credentials {
         let file = self.file("revoked.pem");
         Reloaded::watch(vec![file.clone()], move || {
             let has_any = file.try_exists()? && !read(&file)?.trim_ascii().is_empty();
-            let revoked = if has_any { certificates(&file)? } else { Vec::new() };
+            let revoked = if has_any { every_certificate(&file)? } else { Vec::new() };
             let key = |it| Ok(ParsedCertificate::try_from(it)?.subject_public_key_info());
             revoked.iter().map(key).collect()
         })
@@ -109,6 +109,22 @@ pub(crate) fn certificates(file: &Path) -> anyhow::Result<Vec<CertificateDer<'st
     let all = all.unwrap_or_default();
     ensure!(!all.is_empty(), "{} holds no PEM certificates", file.display());
     Ok(all)
+}
+
+/// For a file of which none may be skipped, however it was appended. So lines do not matter, and each
+/// section must be a whole certificate.
+fn every_certificate(file: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    // Without its zeros, UTF-16 is ASCII.
+    let text = String::from_utf8_lossy(&read(file)?).replace('\0', "");
+    let parse = |section: &str| {
+        let (body, _) = section.strip_prefix(" CERTIFICATE-----")?.split_once("-----END")?;
+        let body = String::from_iter(body.split_whitespace());
+        let pem = format!("-----BEGIN CERTIFICATE-----\n{body}\n-----END CERTIFICATE-----\n");
+        CertificateDer::from_pem_slice(pem.as_bytes()).ok()
+    };
+    let all: Option<Vec<_>> = text.split("-----BEGIN").skip(1).map(parse).collect();
+    all.filter(|all| !all.is_empty() && all.len() == text.matches("-----END").count())
+        .with_context(|| format!("{} must hold only whole PEM certificates", file.display()))
 }
 
 fn read(file: &Path) -> anyhow::Result<Vec<u8>> {

@@ -304,3 +304,24 @@ async fn a_revocation_counts_after_a_certificate_without_a_final_newline() {
         assert!(meet(&leaked, &mutual(&shared)).await.1.is_err());
     }
 }
+
+#[tokio::test]
+async fn a_revocation_counts_whatever_surrounds_it_or_its_file_is_refused() {
+    let (dir, shared) = issue();
+    let pem = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let (leaked, node) = (mutual(&shared), pem("node.pem"));
+    let append = |bytes: &[u8]| {
+        let joined = [pem("gateway.pem").as_bytes(), bytes].concat();
+        fs::write(dir.path().join("revoked.pem"), joined).unwrap();
+    };
+    let wide = format!("\u{feff}{node}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let texts = [format!("# stolen{node}"), format!(" {node}"), node.replace('\n', "\n  ")];
+    for form in texts.map(String::into_bytes).into_iter().chain([wide]) {
+        append(&form);
+        assert!(meet(&leaked, &mutual(&shared)).await.1.is_err());
+    }
+    for damaged in [&node[1..], &node[..100], &pem("node.key")] {
+        append(damaged.as_bytes());
+        assert!(Links::mutual(&shared).is_err());
+    }
+}
