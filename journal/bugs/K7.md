@@ -22,10 +22,17 @@ The tests are `a_topic_gets_no_event_until_the_ledger_has_room_for_it` and `a_re
 **Repeats made up for what a copy lacked.** An append whose answer was lost was stored twice, and counted once. After an append that took several attempts, a worker now reads the topic from just before where it had reached, and counts the copies (`crates/node/src/topics/repeats.rs`).
 `a_repeat_does_not_make_up_for_an_event_that_an_older_copy_lacks` puts a copy back, and drops one answer in a proxy.
 
+**Expired events came back** if their topic gave up its place before the log was trimmed, as when worker 0 stopped between the two steps. Nothing remembered the drop then. A review found that by reading.
+Whoever removes a record now trims the log first. The removal names the record that was trimmed, so it is not made if that has changed. `expired_events_do_not_return_when_their_topic_gives_up_its_place` failed before the fix.
+
 **Cost.** A topic's first events wait for a cut, for up to 0.4 s in an idle cluster. Beside 4,096 others they wait until one of those has no events left, and later calls that emit to that topic get `retry` meanwhile.
-An append that was repeated is reported one read later.
+An append that was repeated is reported one read later. A topic that takes another's place waits for that one's trim.
 
 **Still open.** Nobody counts an append whose worker's view ends before it is answered. So a loss escapes if such appends fill the whole gap, and no other append lands in it first.
 The next view cannot count them: it finds copies of its events before the reported end, but those are also there if they were stored in time and only their answer was lost.
-Telling the two apart would take a digest of each append in the cuts, and reading them all back at each change of view. That was not built, and no test shows this case.
+Telling the two apart would take a digest of each append in the cuts, and reading them all back at each change of view. That changes the stored cuts, and was not built.
+A rule without new data is that no event lies before an end that a cut of an earlier epoch reported. But a checkpoint keeps only the latest ends, so a new view lacks those of the epochs whose events it publishes again.
+`interrupted-append-hides-a-lost-event.py` in `testing/known-bugs` is expected to fail, and did in 4 of 4 runs. If the worker gets its answer, the loss is reported.
 The embedded log's note of each topic's end still shows such a loss, unless it was put back too.
+
+**Limits.** A Kafka broker that restarts can forget a trim whose segment it has not deleted yet. If the topic has given up its place beside 4,096 others by then, no record hides those events. This was only read.

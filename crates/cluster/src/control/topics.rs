@@ -215,6 +215,10 @@ impl TopicRecord {
         self.starts.get(partition).map_or(0, |(start, _)| *start)
     }
 
+    pub fn has_dropped(&self) -> bool {
+        self.starts.iter().any(|(start, _)| *start > 0)
+    }
+
     /// Notes that every event from before `epoch` is before these `ends`. A late append may still
     /// repeat one, which must not bring it back once it has been purged.
     ///

@@ -13,7 +13,7 @@ impl Topic<'_> {
         while self.control.borrow().topics().get(self.name).is_none() {
             if self.control.borrow().topics().is_full() {
                 // The log need not have a topic that must wait.
-                self.make_room()?;
+                self.spent_topic()?;
             }
             let Survey { ledger, bounds, record, .. } = self.survey().await?;
             let Some(mut record) = record else {

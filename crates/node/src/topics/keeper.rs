@@ -77,8 +77,7 @@ async fn visit(topic: Topic<'_>, progress: &mut Progress) -> Result<Duration, Lo
     }
     // A Kafka broker that restarts may show trimmed records again.
     let shows_dropped = bounds.iter().enumerate().any(|(at, kept)| kept.start < accepted.start(at));
-    let has_dropped = accepted.starts.iter().any(|(start, _)| *start > 0);
-    let is_due = shows_dropped || has_dropped && progress.trimmed != accepted.starts;
+    let is_due = shows_dropped || accepted.has_dropped() && progress.trimmed != accepted.starts;
     if is_due && accepted.loss != Some(Loss::Replaced) {
         topic.trim(&accepted).await?;
         progress.trimmed = accepted.starts;

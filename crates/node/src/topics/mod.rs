@@ -5,7 +5,8 @@
 //! 3. Tell the log to delete what the accepted record has dropped.
 //!
 //! Whoever does this may stop at any point, be out of date, or race with another. A change to an
-//! outdated record is not made, and the [`keeper`] repeats a deletion that is missing.
+//! outdated record is not made, and the [`keeper`] repeats a deletion that is missing. So does whoever
+//! removes a record, since nothing else remembers what that has dropped.
 
 pub(crate) mod accept_loss;
 pub(crate) mod beginning;
@@ -94,7 +95,7 @@ impl Topic<'_> {
     /// Returns once the `ledger` has moved on, in this way or in another, or has room for this topic.
     async fn propose(self, ledger: &TopicLedger, mut change: TopicChange) -> Result<(), LogError> {
         if !ledger.allows(&change) {
-            change = self.make_room()?;
+            change = self.make_room().await?;
         }
         let request = ControlRecord::TopicChange(change.clone());
         self.log.append(Stream::Control, request.encode().into()).await?;
@@ -106,11 +107,22 @@ impl Topic<'_> {
         }
     }
 
-    /// The change that frees a place in a full ledger.
-    fn make_room(self) -> Result<TopicChange, LogError> {
+    /// Returns the change that frees a place in a full ledger, once the log has deleted what the record
+    /// in that place has dropped.
+    async fn make_room(self) -> Result<TopicChange, LogError> {
+        let (name, ledger) = self.spent_topic()?;
+        let record = ledger.get(&name).expect("a spent topic has a record");
+        if record.has_dropped() {
+            Topic { name: &name, ..self }.trim(record).await?;
+        }
+        Ok(ledger.change(&name, None))
+    }
+
+    /// A topic whose place this one can take, and the ledger in which that is so.
+    fn spent_topic(self) -> Result<(epochwright_engine::Topic, TopicLedger), LogError> {
         let full = || LogError::Refused("too many other topics have events".into());
         let control = self.control.borrow();
-        Ok(control.topics().change(control.spent_topic().ok_or_else(full)?, None))
+        Ok((control.spent_topic().ok_or_else(full)?.clone(), control.topics().clone()))
     }
 
     /// `accepted` must come from the ledger.

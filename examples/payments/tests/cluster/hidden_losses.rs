@@ -3,13 +3,16 @@
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
+use epochwright::client::Entities;
 use epochwright_cluster::{ControlLog, ControlRecord, TopicChange, TopicLedger, TopicRecord};
 use epochwright_infra::Cluster;
 use epochwright_log::{Log, Stream};
 use futures::StreamExt;
 use futures::future::join_all;
+use payments::invoice::{Invoice, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -105,16 +108,21 @@ async fn propose(log: &dyn Log, change: TopicChange) {
     log.append(Stream::Control, ControlRecord::TopicChange(change).encode().into()).await.unwrap();
 }
 
+/// Fills the ledger. These topics have events, so none gives up its place.
+async fn add_other_topics(log: &dyn Log, count: u32) {
+    let (empty, mut record) = (TopicLedger::default(), TopicRecord::default());
+    empty.age(&mut record, std::slice::from_ref(&(0..1)), None);
+    let other = |number: u32| empty.change(&format!("other-{number}"), Some(record.clone()));
+    join_all((0..count).map(|it| propose(log, other(it)))).await;
+    eventually("the ledger is full", async || ledger(log).await.is_full()).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_topic_gets_no_event_until_the_ledger_has_room_for_it() -> Result<()> {
     let (_dir, cluster, client) = start(&["--workers", "1"])?;
     let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
     let log = &*epochwright_log::connect(&log).await?;
-    let (empty, mut record) = (TopicLedger::default(), TopicRecord::default());
-    empty.age(&mut record, std::slice::from_ref(&(0..1)), None);
-    let other = |number: u32| empty.change(&format!("other-{number}"), Some(record.clone()));
-    join_all((0..4096).map(|it| propose(log, other(it)))).await;
-    eventually("the ledger is full", async || ledger(log).await.is_full()).await;
+    add_other_topics(log, 4096).await;
 
     check_out(&client, 0..1).await;
     let status = get_all(&cluster).await.status();
@@ -125,5 +133,42 @@ async fn a_topic_gets_no_event_until_the_ledger_has_room_for_it() -> Result<()> 
         get_all(&cluster).await.text().await.unwrap().contains("position")
     })
     .await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_events_do_not_return_when_their_topic_gives_up_its_place() -> Result<()> {
+    let (_dir, cluster, client) = start(&["--workers", "1"])?;
+    let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
+    let log = &*epochwright_log::connect(&log).await?;
+    check_out(&client, 0..1).await;
+    assert!(!read(&client, "charges", None).await?.is_empty());
+    // Worker 0 looks at a new topic at once, and then not for a minute.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    // This is what a worker leaves that stops between dropping the events and trimming the log.
+    eventually("the events have expired", async || {
+        let (ledger, bounds) = (ledger(log).await, log.topics().bounds("charges").await.unwrap());
+        let Some(mut record) = ledger.get("charges").cloned() else { return false };
+        ledger.age(&mut record, &bounds, None);
+        ledger.age(&mut record, &bounds, Some(Duration::ZERO));
+        record.starts = bounds.iter().map(|kept| (kept.end, None)).collect();
+        if ledger.get("charges") == Some(&record) {
+            return true;
+        }
+        propose(log, ledger.change("charges", Some(record))).await;
+        false
+    })
+    .await;
+    let is_empty = async || read(&client, "charges", None).await.is_ok_and(|it| it.is_empty());
+    eventually("the gateway knows that", is_empty).await;
+
+    add_other_topics(log, 4095).await;
+    client.entity::<Invoice>("0").settle(Status::Declined { reason: "no".into() }).await?;
+    eventually("another topic has its place", async || {
+        read(&client, "receipts", None).await.is_ok_and(|events| !events.is_empty())
+    })
+    .await;
+    assert!(read(&client, "charges", None).await?.is_empty(), "an expired event was served again");
     Ok(())
 }
