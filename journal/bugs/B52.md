@@ -10,4 +10,10 @@
 
 **Test.** `a_forbidden_function_is_the_fault_of_whoever_named_it`.
 
-**Cost.** The feeder must be started again after the upgrade.
+**A second fix.** Without `--function` each message names its function, and the feeder still passed over all of them. So it did if only a parameter was new.
+When the cluster rejects a message's function or arguments, the feeder now checks them against its own version of the application. If that takes them, it stops before the key's next message leaves.
+To stop for every unknown function would let one misspelt message block a topic for good. `a_feeder_passes_over_no_message_that_only_the_clusters_version_cannot_take` failed before the fix.
+
+**Cost.** The feeder must be started again after the upgrade, with the cluster's version.
+
+**Limits.** A message that neither version takes counts as malformed, and goes to the file of refusals. So upgrade a feeder before its producers.

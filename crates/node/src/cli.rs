@@ -172,7 +172,7 @@ fn run<S: Subcommands>(
             )
         }
         Command::Import(args) => crate::intake::import::run(args, &*application),
-        Command::Feed(args) => crate::intake::feed::run(args, &*application),
+        Command::Feed(args) => crate::intake::feed::run(args, application),
         Command::Export(args) => crate::export::run(args, application),
         Command::Upgrade(args) => crate::upgrade::run(args, &application),
         Command::Drain(args) => crate::upgrade::drain(args),

@@ -4,6 +4,7 @@
 //! The cursor file only saves work: it is behind every message that is neither committed nor written down as refused.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use epochwright_engine::Application;
 use epochwright_log::KafkaAddress;
@@ -33,13 +34,13 @@ pub(crate) struct Args {
 }
 
 #[cfg(not(feature = "kafka"))]
-pub(crate) fn run(_: Args, _: &dyn Application) -> anyhow::Result<()> {
+pub(crate) fn run(_: Args, _: Arc<dyn Application>) -> anyhow::Result<()> {
     anyhow::bail!(crate::relay::kafka::NOT_BUILT)
 }
 
 /// Runs until the process is ended, which is safe at any moment.
 #[cfg(feature = "kafka")]
-pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
+pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Result<()> {
     use std::io::{BufWriter, Write};
 
     use anyhow::Context;
@@ -50,7 +51,8 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     use crate::tuning::TUNING;
 
     let Args { from, mut mapping, cursor_file, refused, allow_compacted, cluster } = args;
-    mapping.find_parameters(application)?;
+    mapping.find_parameters(&*application)?;
+    let mapping = Arc::new(mapping);
     let file = CursorFile::lock(&cursor_file)?;
     let saved = file.load()?.map(|text| serde_json::from_str::<(String, KafkaCursor)>(&text));
     let saved = saved
@@ -71,6 +73,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let client = cluster.client_once_running().await?;
         let job = format!("{}feed:{name}", client.id_prefix());
         let mut sent = cursor.clone();
+        let own_mapping = Arc::clone(&mapping);
         let runtime = tokio::runtime::Handle::current();
         let mut sender = Sender::start(client.clone(), mapping.function.is_some(), move |out| loop {
             let messages = follower.read(TUNING.intake.chunk_records, TUNING.intake.chunk_bytes)?;
@@ -84,6 +87,10 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
             if out.blocking_send(Ok(records)).is_err() {
                 return Ok(());
             }
+        });
+        sender.stop_for_sound_records(move |item| {
+            let Item::Message(message) = item else { return false };
+            draft(message, &own_mapping).is_ok_and(|it| fits(&it, &*application))
         });
         tracing::info!(%from, "feeding");
         let mut ticks = tokio::time::interval(TUNING.intake.save_interval);
@@ -142,12 +149,8 @@ async fn record(
     job: &str,
 ) -> anyhow::Result<super::sender::Record<Item>> {
     let epochwright_log::KafkaMessage { key, value, .. } = &message;
-    let value = value.as_deref().ok_or_else(|| super::bad_record("it has no value"));
     let bytes = value.as_ref().map_or(0, |it| it.len()) + key.as_ref().map_or(0, Vec::len);
-    let text_key = key.as_deref().and_then(|it| str::from_utf8(it).ok());
-    // A binary key, such as a small integer's four bytes, may happen to be UTF-8.
-    let text_key = text_key.filter(|it| !it.contains(char::is_control));
-    let draft = value.and_then(|value| mapping.read_json(value, text_key));
+    let draft = draft(&message, mapping);
     let place = match &draft {
         Ok(draft) if draft.id.is_none() => super::offsets::identify(client, job, &message).await?,
         _ => String::new(),
@@ -157,4 +160,27 @@ async fn record(
         Ok((lane, draft.into_call(job, |_| place)?))
     });
     Ok(super::sender::Record { origin: Item::Message(message), bytes, call })
+}
+
+#[cfg(feature = "kafka")]
+fn draft(
+    message: &epochwright_log::KafkaMessage,
+    mapping: &Mapping,
+) -> Result<super::Draft, epochwright_client::Problem> {
+    let value = message.value.as_deref().ok_or_else(|| super::bad_record("it has no value"))?;
+    let key = message.key.as_deref().and_then(|it| str::from_utf8(it).ok());
+    // A binary key, such as a small integer's four bytes, may happen to be UTF-8.
+    mapping.read_json(value, key.filter(|it| !it.contains(char::is_control)))
+}
+
+/// Whether a gateway of this version would take its function and its arguments.
+#[cfg(feature = "kafka")]
+fn fits(draft: &super::Draft, application: &dyn Application) -> bool {
+    let mut functions = application.functions().iter().zip(0..);
+    let found = functions
+        .find(|(it, _)| !it.internal && it.entity == draft.entity && it.name == draft.function);
+    found.is_some_and(|(_, index)| {
+        let arguments = draft.arguments.get().as_bytes();
+        application.check_arguments(epochwright_engine::FunctionId(index), arguments).is_ok()
+    })
 }

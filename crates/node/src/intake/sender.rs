@@ -54,6 +54,8 @@ pub(super) struct Sender<T> {
     lanes: HashMap<u64, VecDeque<(usize, Call)>>,
     /// Whether the command names the function. Otherwise each record does.
     has_one_function: bool,
+    /// See [`Self::stop_for_sound_records`].
+    is_sound: Box<dyn Fn(&T) -> bool>,
     /// Each with its number, its lane and the hash of its ID.
     in_flight: JoinSet<(usize, u64, u64, Result<Reply, Error>)>,
 }
@@ -84,8 +86,16 @@ impl<T: Send + 'static> Sender<T> {
             bytes: 0,
             lanes: HashMap::new(),
             has_one_function,
+            is_sound: Box::new(|_| false),
             in_flight: JoinSet::new(),
         }
+    }
+
+    /// Fails where the cluster rejects the function or the arguments of a record that `is_sound`. The
+    /// cluster then runs another version, and may well take that record after an upgrade.
+    #[cfg(feature = "kafka")]
+    pub(super) fn stop_for_sound_records(&mut self, is_sound: impl Fn(&T) -> bool + 'static) {
+        self.is_sound = Box::new(is_sound);
     }
 
     /// The next record in the order of the input, once it is settled. Cancelling it loses nothing.
@@ -154,7 +164,8 @@ impl<T: Send + 'static> Sender<T> {
     }
 
     fn settle(&mut self, number: usize, lane: u64, reply: Reply) -> anyhow::Result<()> {
-        self.window[number - self.first].2 = Some(self.verdict(reply)?);
+        let at = number - self.first;
+        self.window[at].2 = Some(self.verdict(&self.window[at].0, reply)?);
         match self.lanes.get_mut(&lane).and_then(VecDeque::pop_front) {
             Some((number, call)) => self.send(number, lane, call),
             None => drop(self.lanes.remove(&lane)),
@@ -162,7 +173,7 @@ impl<T: Send + 'static> Sender<T> {
         Ok(())
     }
 
-    fn verdict(&self, reply: Reply) -> anyhow::Result<Verdict> {
+    fn verdict(&self, origin: &T, reply: Reply) -> anyhow::Result<Verdict> {
         let problem = reply.error.unwrap_or_default();
         let is_ours = problem.code == "unauthorized"
             || (problem.code == "forbidden" && self.has_one_function);
@@ -173,6 +184,9 @@ impl<T: Send + 'static> Sender<T> {
             Outcome::Rejected if problem.code == "unknown_function" && self.has_one_function => {
                 bail!("the cluster runs a version without this --function: {problem}")
             }
+            Outcome::Rejected if depends_on_version(&problem) && (self.is_sound)(origin) => {
+                bail!("the cluster runs another version, which cannot take a record: {problem}")
+            }
             Outcome::Rejected if problem.code == "not_found" => {
                 bail!("check --gateways: {problem}")
             }
@@ -180,6 +194,10 @@ impl<T: Send + 'static> Sender<T> {
             _ => Err(Refusal { problem, aborted_request: None }),
         })
     }
+}
+
+fn depends_on_version(Problem { code, message }: &Problem) -> bool {
+    code == "unknown_function" || (code == "bad_request" && message.starts_with("wrong arguments"))
 }
 
 fn id_hash(call: &Call) -> u64 {
@@ -220,13 +238,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_what_another_version_could_take_stops_for_a_sound_record() {
+        let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+        let mut sender = Sender::<bool>::start(client, false, |_| Ok(()));
+        sender.is_sound = Box::new(|is_sound| *is_sound);
+        for (outcome, code, message, stops) in [
+            ("rejected", "unknown_function", "", true),
+            ("rejected", "bad_request", "wrong arguments for wallet.deposit", true),
+            ("rejected", "bad_request", "a key must not be empty", false),
+            ("aborted", "unknown_function", "", false),
+        ] {
+            let error = serde_json::json!({"code": code, "message": message});
+            let reply = format!(r#"{{"id":"a","outcome":"{outcome}","error":{error}}}"#);
+            let verdict =
+                |is_sound| sender.verdict(&is_sound, serde_json::from_str(&reply).unwrap());
+            assert_eq!([true, false].map(|it| verdict(it).is_err()), [stops, false], "{reply}");
+        }
+    }
+
+    #[tokio::test]
     async fn a_forbidden_function_is_the_fault_of_whoever_named_it() {
         let verdict = |code: &str, has_one_function| {
             let client = Client::new(["http://127.0.0.1:1"]).unwrap();
             let error = serde_json::json!({"code": code, "message": ""});
             let reply = format!(r#"{{"id":"a","outcome":"rejected","error":{error}}}"#);
             Sender::<()>::start(client, has_one_function, |_| Ok(()))
-                .verdict(serde_json::from_str(&reply).unwrap())
+                .verdict(&(), serde_json::from_str(&reply).unwrap())
         };
         assert_eq!(verdict("forbidden", false).unwrap().unwrap_err().problem.code, "forbidden");
         assert!(verdict("forbidden", true).is_err());
