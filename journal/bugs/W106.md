@@ -12,3 +12,5 @@ The cluster keeps only a hash of each call, so each pair takes a request. Beyond
 **Test.** `no_row_starts_after_the_ids_were_numbered_again`.
 
 **Cost.** A resumed import with `--id` sends two more requests for each row that has run.
+
+[W117](W117.md) has since replaced the comparison of new rows with one rule, which needs no guess.

@@ -13,3 +13,5 @@
 **Cost.** Each such argument adds up to two requests to a comparison.
 
 **Limits.** A row that gets a new number and another edit at once, while a different row takes its old number, looks like a new row, and runs.
+
+[W117](W117.md) has since replaced the comparison of new rows with one rule, which needs no guess.

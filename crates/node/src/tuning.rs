@@ -53,8 +53,6 @@ pub(crate) struct IntakeTuning {
     pub(crate) chunk_bytes: usize,
     /// A page of an import's notes ends once it is this long, so that it fits in a call.
     pub(crate) page_bytes: usize,
-    /// An import of few rows may still compare so many pairs, to see whether their IDs were numbered again.
-    pub(crate) comparisons: usize,
     /// The most lookups at once. Each needs a connection.
     pub(crate) lookups: usize,
     /// How often a feed saves its cursor. After a crash it sends this much again.
@@ -542,7 +540,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         window_bytes: 32 << 20,
         chunk_records: 2_000,
         chunk_bytes: 1 << 20,
-        comparisons: 1_000_000,
         page_bytes: 900_000,
         lookups: 64,
         save_interval: Duration::from_secs(1),

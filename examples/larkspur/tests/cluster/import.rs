@@ -358,16 +358,19 @@ fn an_id_that_has_not_run_may_leave_the_file_and_return() {
 }
 
 #[test]
-fn a_malformed_row_that_keeps_its_id_is_not_missing() {
+fn a_malformed_row_with_a_committed_id_stops_new_rows_unless_the_ids_are_vouched_for() {
     let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
-    for (file, rows) in [
+    let files = [
         ("a.csv", "ref,key,amount\n1,ada,1000\n"),
         ("a.csv", "ref,key,amount\n1,ada,\"1,000\"\nb,ada,5\n"),
         ("a.ndjson", "{\"ref\":1}\n{\"ref\":\"b\"}\n{\"ref\":\"c\",\"key\":\"ada\",\"amount\":2}"),
-    ] {
-        import(dir.path(), file, rows.as_bytes(), &format!("{DEPOSITS} a --id ref"));
+    ];
+    for (options, expected) in [("--id ref", 1000), ("--id ref --partial", 1007)] {
+        for (file, rows) in files {
+            import(dir.path(), file, rows.as_bytes(), &format!("{DEPOSITS} a {options}"));
+        }
+        assert_eq!(balance(&Client::of(&cluster, 0), "ada"), expected);
     }
-    assert_eq!(balance(&Client::of(&cluster, 0), "ada"), 1007);
 }
 
 #[test]
@@ -401,9 +404,37 @@ fn no_row_starts_after_the_ids_were_numbered_again() {
     assert!(load(&["1,ada", "2,bo"]).0);
     let said = load(&["1,cy", "2,ada", "3,bo"]).1;
     assert_eq!(balances(), [5, 5, 0], "{said}");
-    assert!(!load(&["1,edited", "2,bo", "3,bo", "4,cy"]).0);
+    let edited = ["1,edited", "2,bo", "3,bo", "4,cy"];
+    assert!(!load(&edited).0);
+    assert!(
+        fs::read_to_string(dir.path().join("ids.csv.refused.csv")).unwrap().contains("--partial")
+    );
+    assert_eq!(balances(), [5, 5, 0]);
+    assert!(!load_ids(dir.path(), &cluster, &edited, "a --id ref --partial").0);
     assert!(!load(&["1,edited", "1,ada", "2,bo", "3,bo", "4,cy", "5,ada"]).0);
     assert_eq!(balances(), [10, 10, 5]);
+}
+
+#[test]
+fn nor_if_the_calls_are_made_from_those_ids() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    for rows in ["key,amount\n1,30\n", "key,amount\n1,5\n2,30\n"] {
+        import(dir.path(), "a.csv", rows.as_bytes(), &format!("{DEPOSITS} a --id key"));
+    }
+    assert_eq!(["1", "2"].map(|key| balance(&Client::of(&cluster, 0), key)), [30, 0]);
+}
+
+#[test]
+fn refused_rows_with_ids_can_be_fixed_beside_new_ones() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let client = Client::of(&cluster, 0);
+    client.commit("top-up", "wallet/ada/deposit", r#"{"amount":20}"#);
+    for rest in ["2,ada,till,500\n3,ada,till,x\n", "2,ada,till,2\n3,ada,till,4\n4,ada,till,8\n"] {
+        let rows = format!("ref,key,to,amount\n1,ada,till,1\n{rest}");
+        let options = "--entity wallet --function transfer --name a --id ref";
+        import(dir.path(), "a.csv", rows.as_bytes(), options);
+    }
+    assert_eq!(balance(&client, "till"), 13, "only the aborted row is final");
 }
 
 #[test]

@@ -95,9 +95,14 @@ impl Plan {
                 Some(lacks(&format!("its ID is `{}`", id.text), advice))
             }
             (None, None) if is_partial => None,
-            (None, None) => renumbering::find(history, source, &own.used_up, &malformed)
-                .await?
-                .map(|id| lacks(&format!("another row now has its ID `{}`", id.text), "")),
+            (None, None) => {
+                let id = renumbering::find(history, source, &own.used_up, &malformed).await?;
+                let advice =
+                    ". If that row was only edited, and no row's ID has changed, give --partial";
+                id.map(|id| {
+                    lacks(&format!("the row with the ID `{}` differs now", id.text), advice)
+                })
+            }
         };
         let (mut drafts, mut own_ids, used_up) = (source.rows()?, Vec::new(), own.used_up);
         while has_own_ids && let Some(draft) = drafts.next_draft()? {

@@ -1,23 +1,20 @@
-//! Notices a committed row that has got a new ID of its own, while another row has taken its old one.
+//! Notices that a committed row may have got a new ID of its own, while another row has taken its old one.
 //!
-//! No ID has left the file then. That happens when a column of running numbers is filled again.
+//! No ID has left the file then. That happens when a column of running numbers is filled again. Any part of
+//! a call may be made from its ID, so a committed ID that has another call now counts as a missing row.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::HashSet;
 
 use epochwright_client::Call;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
-use serde_json::json;
-use serde_json::value::RawValue;
 
 use super::history::History;
 use super::own_ids::{OwnId, UsedUp};
 use super::source::Source;
 use crate::intake::Draft;
-use crate::intake::cells::essence;
 use crate::tuning::TUNING;
 
-/// A committed ID whose call the file no longer has under it, but may have under an ID that has not run.
+/// A committed ID whose call the file no longer has under it, if some row has not run.
 pub(super) async fn find(
     history: &History,
     source: &Source,
@@ -32,69 +29,20 @@ pub(super) async fn find(
     let malformed = Vec::from_iter(malformed.iter().map(|it| used_up.id_of(it)));
     let known = ids.iter().chain(&malformed).filter(|it| history.own.contains_key(it));
     let used = &history.used(known).await?;
-    let fresh = ids.iter().filter(|it| !used.contains(it)).count();
-    if fresh == 0 {
+    if ids.iter().all(|it| used.contains(it)) {
         return Ok(None);
     }
-    let rows = |have_run: bool| {
-        let rows = drafts(source, used_up)?;
-        anyhow::Ok(
-            rows.filter(move |it| !it.as_ref().is_ok_and(|(id, _)| used.contains(id) != have_run)),
-        )
+    let ask = async |row: anyhow::Result<(OwnId, Draft)>| {
+        let (id, Draft { entity, key, function, arguments, .. }) = row?;
+        let is_same = used.contains(&id)
+            && history.was_for(&id, &Call::new(&entity, &key, &function, &arguments)?).await?;
+        anyhow::Ok(is_same.then_some(id))
     };
-    let pairs = rows(true)?.map(|row| row.and_then(|(id, it)| Ok((id, call(&it, &it.arguments)?))));
-    let is_same = compare(history, pairs).await?;
-    let edited = used.iter().copied().filter(|it| is_same.get(it) != Some(&true));
-    let edited: Vec<&OwnId> = history.committed(edited.collect()).try_collect().await?;
-    // Each new row is compared with each of those. If that would take too long, one may be such a row.
-    if edited.is_empty() || edited.len() * fresh > TUNING.intake.comparisons.max(4 * ids.len()) {
-        return Ok(edited.first().copied().cloned());
-    }
-    let pairs = rows(false)?.flat_map(|row| match row {
-        Ok((new, draft)) => Vec::from_iter(edited.iter().flat_map(|&old| {
-            calls_under(old, &new, &draft).into_iter().map(|call| Ok((old.clone(), call?)))
-        })),
-        Err(error) => vec![Err(error)],
-    });
-    Ok(compare(history, pairs).await?.into_iter().find_map(|(id, is_same)| is_same.then_some(id)))
-}
-
-/// The calls that a row may have been while it had the `old` ID, since one of its arguments may be its ID.
-fn calls_under(old: &OwnId, new: &OwnId, draft: &Draft) -> Vec<anyhow::Result<Call>> {
-    let [old, new] = [old, new].map(|it| json!(it.text).to_string());
-    let spellings = BTreeSet::from_iter(essence(&old).into_iter().chain([old]));
-    let members: BTreeMap<String, &RawValue> =
-        serde_json::from_str(draft.arguments.get()).unwrap_or_default();
-    let mut calls = vec![call(draft, &draft.arguments)];
-    for (name, _) in members.iter().filter(|(_, value)| essence(value.get()) == essence(&new)) {
-        for value in spellings.iter().filter_map(|it| serde_json::from_str(it).ok()) {
-            let mut members = members.clone();
-            members.insert(name.clone(), value);
-            calls.push(call(draft, &members));
-        }
-    }
-    calls
-}
-
-fn call(draft: &Draft, arguments: &impl Serialize) -> anyhow::Result<Call> {
-    Ok(Call::new(&draft.entity, &draft.key, &draft.function, arguments)?)
-}
-
-/// For each of these used IDs, whether it was used for one of the calls that come with it.
-async fn compare(
-    history: &History,
-    pairs: impl Iterator<Item = anyhow::Result<(OwnId, Call)>>,
-) -> anyhow::Result<HashMap<OwnId, bool>> {
-    let ask = async |pair: anyhow::Result<(OwnId, Call)>| {
-        let (id, call) = pair?;
-        anyhow::Ok((history.was_for(&id, &call).await?, id))
-    };
-    let mut answers = stream::iter(pairs).map(ask).buffer_unordered(TUNING.intake.chunk_records);
-    let mut found = HashMap::new();
-    while let Some((is_same, id)) = answers.try_next().await? {
-        *found.entry(id).or_default() |= is_same;
-    }
-    Ok(found)
+    let answers = stream::iter(drafts(source, used_up)?).map(ask);
+    let answers = answers.buffer_unordered(TUNING.intake.chunk_records);
+    let same: HashSet<OwnId> = answers.try_filter_map(async |id| Ok(id)).try_collect().await?;
+    let edited = used.iter().copied().filter(|it| !same.contains(it));
+    Ok(history.committed(edited.collect()).try_next().await?.cloned())
 }
 
 /// The rows that have IDs of their own.
