@@ -8,6 +8,6 @@
 
 **Fix.** `up` asks the program's help text whether it has that option. We compared all the command lines with those of fb3f8a36, and it is the only new option that goes to the old program.
 
-**Test.** `only_a_help_text_without_an_option_shows_that_a_program_lacks_it` covers only the question, because the case needs the old program. By hand, the folder now opens with every reply, with credentials and without.
+**Test.** `only_a_help_text_without_an_option_shows_that_a_program_lacks_it` covers the question, and `a_program_of_an_earlier_release_gets_no_limit_for_its_store` the worker's command line. The whole case needs the old program. By hand, the folder now opens with every reply, with credentials and without.
 
 **Cost.** `up --replicated` starts the program once more.

@@ -205,3 +205,57 @@ impl TopologyBuilder<'_> {
 fn list(addresses: &[SocketAddr]) -> String {
     addresses.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",")
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::process::Command;
+
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Arguments {
+        #[arg(long, global = true, default_value_t = 0)]
+        memory_reserve: u32,
+        #[command(subcommand)]
+        up: Up,
+    }
+
+    #[derive(clap::Subcommand)]
+    enum Up {
+        Up(UpArgs),
+    }
+
+    /// The command line of a worker whose program prints this `help`.
+    fn worker_command(help: &str) -> Vec<String> {
+        let (dir, taken) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let launcher = dir.path().join("launcher");
+        // A file that this process had written could still be open in a child of another thread.
+        let script = "#!/bin/sh\necho '{\"tools\":\"/tools\",\"store\":\"s3://store\"}'";
+        let mut write = Command::new("sh");
+        write.args(["-c", r#"echo "$0" >"$1" && chmod +x "$1""#, script]).arg(&launcher);
+        assert!(write.status().unwrap().success());
+        let port = format!("--port={}", taken.local_addr().unwrap().port());
+        let launcher = format!("--launcher={}", launcher.display());
+        let Up::Up(args) =
+            Arguments::parse_from(["app", "up", "--replicated", &port, &launcher]).up;
+        let arguments = ["-c", &format!("echo {help}")].map(String::from).into();
+        let program = Program { path: "sh".into(), arguments };
+        let mut builder = TopologyBuilder::new(&args, dir.path(), program).unwrap();
+        let build = Build { is_launcher: false, kafka: false, s3: true, has_actions: false };
+        let ports = builder.choose_quorum_ports().unwrap();
+        let storage = builder.replicated(build, ports).unwrap();
+        builder.worker(0, &storage, "127.0.0.1:1").unwrap();
+        builder.processes.pop().unwrap().command
+    }
+
+    #[test]
+    fn a_program_of_an_earlier_release_gets_no_limit_for_its_store() {
+        let has_limit =
+            |help| worker_command(help).iter().any(|it| it.starts_with("--store-limit"));
+        assert_eq!(["--store", "--store-limit"].map(has_limit), [false, true]);
+    }
+}
