@@ -189,6 +189,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V14](V14.md) | A token without functions could commit calls | fixed |
 | [V15](V15.md) | A token cancelled request IDs outside its prefix | fixed |
 | [V16](V16.md) | A revocation was ignored after a missing newline | fixed |
+| [V17](V17.md) | A revocation was ignored if other text preceded it on its line | fixed |
 
 ## Halts, hangs and crashes
 
@@ -362,6 +363,8 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W108](W108.md) | A purge missed the action that an `undo` had started | fixed |
 | [W123](W123.md) | A purge missed the action that followed an `undo`'s action | fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
+| [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
+| [W117](W117.md) | `import` ran a renumbered row twice if its ID was also its key | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | fixed |

@@ -15,6 +15,9 @@ class Clock(Entity):
         for _ in range(events):
             self.emit(topic, "x" * 500_000)
 
+    def announce(self, topic: str) -> None:
+        self.emit(topic, "news")
+
     def flood_later(self, topic: str, events: int) -> None:
         self.after(timedelta(0)).flood(topic, events)
 
