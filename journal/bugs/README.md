@@ -356,6 +356,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [H97](H97.md) | A revoked leader of the log kept the lead | fixed |
 | [B52](B52.md) | `feed` passed over every message while the cluster lacked its function | fixed |
 | [B53](B53.md) | The remedy for two lost disks did not help if they were damaged | fixed |
+| [B60](B60.md) | `feed` passed over every message while the cluster lacked a parameter | fixed |
 | [W103](W103.md) | `import` took an ambiguous `1.234` for a Rust `Decimal` | fixed |
 | [W112](W112.md) | `import` still ran a renumbered row twice | fixed |
 | [W106](W106.md) | `import` ran a row twice after the IDs were numbered again | fixed |
