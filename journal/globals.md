@@ -41,6 +41,7 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 Mending those cases did not end their kind. A flag can live in any library's object, and undoing the rest then makes a call commit a wrong answer, which is worse than the bug.
 So a worker works out by names which functions can reach an object or a module that it does not watch (`_reach.py`). All of such a function's changes stay, as they always did, and the worker logs a warning.
 Lists say which packages keep no state, and which classes' instances [hide none](bugs/W101.md).
+That search missed something in every review. So each kind of undo is also [tried once](bugs/W115.md), which shows a hidden flag wherever it is.
 
 ## What a later review took back
 
@@ -73,7 +74,7 @@ Undoing `NEXT += 1` gave every ticket the number 1. Such a call must abort, and 
 | a number was replaced | Taken back above. It also misses `len(SOLD)` and `SOLD.get(show, 0) + 1`, which look like filling in. |
 | the change happens again in a second run | Not built. It would fail every cache that counts its hits or notes its last use. |
 | a later call's outcome differs on the changes of all earlier ones | Not built. An aborted call would again decide what later ones get. |
-| **the same call does something else with its own change in place** | Chosen. Another result, write or abort proves that the function is not deterministic. Other calls [do not](bugs/B54.md), as we first thought, so they count only if a global has also counted on. |
+| **the same call does something else with its own change in place** | Chosen. Another result, write or abort after [the same requests](bugs/B57.md) proves that the function is not deterministic. Other calls [do not](bugs/B54.md), as we first thought, so they count only if a global has also counted on. |
 
 Each run is recorded (`python/src/tape.rs`), and the second gets the first one's answers. So the engine sees one run, and no callee runs again. The second may leave out reads and calls whose results are used, as a cache does.
 At first all writes had to be the same. But fields are written before each call, so a cached call spares a write too. Only each field's last value is compared.
@@ -85,7 +86,7 @@ Beside a thread or a library's state, a worker can undo a change, refuse the cal
 - **Undoing gives wrong answers.** We built a rule for threads: undo a variable if only entities' functions mention it, and no other thread's stack names it or holds it. It passed its test.
   Then a coroutine on another thread's event loop filled a table that it had been given as an argument. A waiting coroutine is on no stack, so all 40 of its entries were lost. We took the rule back.
   Any object can lead to any other, and Python 3.11 does not say which thread wrote to one.
-- **Trying it out is no safer.** One could undo the change, run the function again, and keep the change only if the outcome differs. But `if not READY: library.add(tax)` has then added the tax twice, for good.
+- **Trying it out is not enough.** One could undo the change, run the function again, and keep the change only if the outcome differs. But `if not READY: library.add(tax)` has then added the tax twice, for good.
 - **Refusing fails correct programs.** A cache beside an error reporter's thread or beside NumPy looks just the same, and the guide has always allowed it. The abort would not take the change back either.
 - **Restarting the worker after a run that did not count** would never end. Most runs that set something up are discarded, as when they need another worker's entity.
 

@@ -20,5 +20,5 @@ At first a global counter so gave every call the same number, with only a warnin
 
 State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](K11-rust.md).
 To undo only a part of a change gives wrong answers. So all changes stay if the function can reach such state, and some stay if the application has a thread.
-A set-up [is undone in part](W118.md) if it keeps its flag on one of Python's own classes, or in a library that only a computed import reaches.
+A set-up [is undone in part](W118.md) if its flag is a global, and a helper hides what it changes in one of Python's own classes or settings.
 A busy gateway may undo a validator's change to a table's row late. [Neither undoing nor refusing such changes can be right](../globals.md#why-the-rest-stays). `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` and `test_nor_is_an_aborted_calls_change_seen_there` are expected to fail.

@@ -166,6 +166,12 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W109](W109.md) | A set-up of a `dateutil` object was undone in part | fixed |
 | [W110](W110.md) | An aborted call's change stayed beside a `NamedTuple` | fixed |
 | [W111](W111.md) | One harmless call ended the check for global counters | fixed |
+| [W115](W115.md) | A set-up whose flag a library keeps was undone in part | fixed |
+| [W116](W116.md) | An aborted call's change stayed beside a relative import | fixed |
+| [B57](B57.md) | A second run got a stale field, so a correct cache aborted | fixed |
+| [W120](W120.md) | A counter that was raised after its use issued duplicates | fixed |
+| [W121](W121.md) | A set-up whose flag had a special name was undone in part | fixed |
+| [B58](B58.md) | A set-up of loguru on first use aborted every later call | fixed |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 

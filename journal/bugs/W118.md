@@ -18,11 +18,12 @@
 
 **Cost.** An aborted call's changes stay for more functions, such as those under a library's decorator.
 
-**Still open.** A search by names cannot be complete. It misses a flag on one of Python's own classes, and one in a library that only a computed import reaches.
-`test_nor_is_one_whose_flag_is_on_a_class_of_python` is expected to fail. Three ways would end the whole kind, and we built none:
+**Still open.** The trial of [W115](W115.md) notices a hidden flag. But if the flag is watched and what it sets up is hidden, the set-up runs again in each call, and only the search by names can prevent that.
+It misses a helper that is handed one of Python's own classes or a logger of loguru and changes it, and a setter of Python's that no list has.
+`test_nor_is_one_whose_helper_adds_to_a_class_of_python` is expected to fail. We built none of these:
 
 | way | why not |
 |---|---|
 | Undo nothing. | Any aborted call's change would be seen again, and global counters would issue duplicates. |
 | Undo nothing for a function that uses any module of Python. | Nearly all do, if only for a `Decimal` or a log line. |
-| Run the function a third time after the undo, and let the changes stay if it does not make them again. | Most runs that set something up end early, to wait for another worker's entity, and those cannot be repeated. [It also sets a library up twice](../globals.md#why-the-rest-stays). |
+| Let the changes stay if the trial's result differs. | The trial [has then added the tax twice](../globals.md#why-the-rest-stays), for good. |

@@ -61,6 +61,7 @@ def main() -> NoReturn:
         copy = (f"{hashlib.blake2b(encoded, digest_size=8).hexdigest()}.json", encoded)
         if "worker" in words:
             os.environ.update(_keep_for_restart(encoded))
+            _output.divert_logging()
             _module_state.keep_as_loaded(_module_state.COMPARE_ALL_VARIABLE in environment)
         if words[:1] in (["up"], ["upgrade"]):
             _check_in_another_process(version, [sys.executable, *again, *given], environment)
@@ -70,8 +71,6 @@ def main() -> NoReturn:
         app = application([], "none")
 
     _prepare_process()
-    if "worker" in words:
-        _output.divert_logging()
     if words[:1] == ["gateway"]:
         functions = (it for entity in entity_types() for it in declare(entity).values())
         if limited := [*filter(_check_limit.runs_own_code, functions)]:

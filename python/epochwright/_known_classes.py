@@ -34,7 +34,8 @@ _OTHERS = frozenset(
     dateutil._tzinfo dateutil.tzfile dateutil.tzlocal dateutil.tzoffset dateutil.tzutc
     functools._lru_cache_wrapper functools.cached_property functools.partial functools.partialmethod
     functools.singledispatchmethod logging.Filterer logging.Logger logging.RootLogger loguru.Logger
-    re.Pattern structlog.BoundLoggerLazyProxy threading.Condition types.GenericAlias types.UnionType
+    re.Pattern re.RegexFlag structlog.BoundLoggerLazyProxy threading.Condition types.GenericAlias
+    types.UnionType
     """.split()
 )
 

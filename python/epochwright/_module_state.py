@@ -13,7 +13,8 @@ from collections import defaultdict
 from typing import Any
 
 from . import _native
-from ._saved import Change, Saved
+from ._saved import Change, Saved, SavedSlots
+from ._saved_names import SavedNames
 from ._shared_objects import Search, outliving
 
 #: A worker sets it for its own restart, once a function has changed a large table's row.
@@ -22,6 +23,10 @@ COMPARE_ALL_VARIABLE = "EPOCHWRIGHT_OWN_COMPARE_ALL"
 _MAX_LOGGERS = 200
 #: Each with what was undone, and with the contents that this went back to.
 _SetAside = list[tuple[Change, Saved, object]]
+#: Each with the name of its object.
+_Places = frozenset[tuple[str, str]]
+#: A function, what it has changed, and the tally of that.
+_Trial = tuple[str, _Places, tuple[int, int]]
 
 
 class Keeper:
@@ -31,6 +36,7 @@ class Keeper:
         self._search = Search(self._watch)
         self._reported: set[str] = set()
         self._loggers = 0
+        self._tried: set[tuple[str, _Places]] = set()
 
     def keep(self, changed: list[int]) -> None:
         """Takes the present state as loaded, after an import."""
@@ -105,11 +111,45 @@ class Keeper:
         names = sorted({name + it if it.startswith(".") else it for name, it in places})
         return " or ".join(f"`{it}`" for it in names[:3]) or None
 
-    def tally(self, changed: list[int]) -> int:
-        """A hash of their sizes and their numbers, in any order. A filled cache keeps it."""
-        parts = [part for it in {*changed} for part in self._find(it).present_parts()]
-        numbers = (hash((it, it < 0)) for it in parts if type(it) is int)
-        return hash((len(parts), sum(numbers)))
+    def tally(self, changed: list[int]) -> tuple[int, int]:
+        """Hashes of sizes and numbers, in variables and in all. A filled cache keeps them."""
+        variables, everything = set(), set()
+        for saved in map(self._find, {*changed}):
+            if saved.has_changed():
+                parts = [*saved.present_parts()]
+                numbers = sum(hash((it, it < 0)) for it in parts if type(it) is int)
+                everything.add((saved.number, len(parts), numbers))
+                if isinstance(saved, SavedNames | SavedSlots):
+                    variables.add((saved.number, numbers))
+        return hash(frozenset(variables)), hash(frozenset(everything))
+
+    def untried(self, function: str, changed: list[int]) -> _Trial | None:
+        """What a run after the undo must change again, unless one has, or nothing is undone."""
+        places = self._places(changed)
+        if not places or (function, places) in self._tried:
+            return None
+        if any(self._find(it).is_source for it in changed):
+            return None
+        if self._search.reach.find_unwatched(function, (place for _, place in places)):
+            return None
+        return function, places, self.tally(changed)
+
+    def end_trial(self, trial: _Trial, undone: _SetAside, changed: list[int]) -> bool:
+        """Returns whether the undo was whole. If not, the changes come back and stay."""
+        function, places, tally = trial
+        if (places, tally) == (self._places(changed), self.tally(changed)):
+            self._tried.add((function, places))
+            return True
+        self.set_aside(changed)
+        self.bring_back(undone)
+        self._warn(f"`{function}` has changed a library's state, so no abort undoes its changes")
+        self._search.reach.add_unwatched(f".{function}")
+        self.leave([saved.number for _, saved, _ in undone])
+        return False
+
+    def _places(self, changed: list[int]) -> _Places:
+        found = map(self._find, changed)
+        return frozenset((it.name, place) for it in found for place in it.changed_places())
 
     def choose(self, function: str | None, changed: list[int]) -> list[int]:
         """What to undo: all, if all that the function can have changed is watched."""

@@ -25,17 +25,18 @@ STATELESS = frozenset(
     quopri reprlib shlex stat tarfile tomllib weakref weakrefset xml zipfile
     """.split()
 )
-#: The exceptions among their members. Code uses one if it mentions all its names.
+#: The exceptions among their functions. Code uses one if it mentions all its names.
 _SETTERS = (
-    *({"sys", "modules"}, {"structlog", "configure"}, {"logger", "configure"}, {"setLevel"}),
-    *({"register_dialect"}, {"codecs", "register"}, {"setfirstweekday"}, {"DefaultContext"}),
-    *({"current_thread"}, {"main_thread"}, {"addLevelName"}, {"uses_netloc"}, {"sys", "path"}),
-    {"_value2member_map_", "__new__"},
+    *({"structlog", "configure"}, {"logger", "configure"}, {"setLevel"}, {"addLevelName"}),
+    *({"register_dialect"}, {"codecs", "register"}, {"setfirstweekday"}, {"__subclasses__"}),
+    *({"current_thread"}, {"main_thread"}, {"_value2member_map_", "__new__"}),
 )
+#: With these, code can reach any library.
+COMPUTED_IMPORTS = frozenset(("__import__", "import_module", "resolve_name"))
 #: With these, code can reach what it does not name.
 _REFLECTION = """
-    __dict__ __getattribute__ __globals__ __import__ attrgetter eval exec f_globals getattr
-    getattr_static getmembers globals import_module methodcaller resolve_name vars
+    __dict__ __getattribute__ __globals__ attrgetter eval exec f_globals getattr getattr_static
+    getmembers globals methodcaller vars
     """.split()
 #: With these, or with reflection, code can change a frozen record.
 _FORCING = frozenset("__delattr__ __set__ __setattr__ __setstate__ force_setattr".split())
@@ -50,14 +51,6 @@ def is_stateless(module: object) -> bool:
     names = {package, package.removeprefix("_")}
     # That is the module of a named tuple's `__new__`.
     return bool(names & STATELESS) or package.startswith("namedtuple_")
-
-
-def imports_in(code: CodeType) -> Iterator[str]:
-    if dis.opmap["IMPORT_NAME"] in code.co_code[::2]:
-        yield from (it.argval for it in dis.get_instructions(code) if it.opname == "IMPORT_NAME")
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from imports_in(constant)
 
 
 def names_reached(code: CodeType) -> Iterator[str]:
@@ -80,7 +73,7 @@ class Reach:
 
     def __init__(self) -> None:
         self._mentioned_by: defaultdict[str, set[str]] = defaultdict(set)
-        self._unwatched: set[str] = set()
+        self._unwatched = {*COMPUTED_IMPORTS}
         #: The names of entities' functions. Unlike other code, these never run unannounced.
         self.functions: set[str] = set()
         #: Actions never run in a worker.
@@ -95,10 +88,12 @@ class Reach:
         for name in names:
             self._mentioned_by[name].update(self.names_of(place))
             if name in self._unwatched:
-                self.add_unwatched(place)
+                self._spread(self.names_of(place))
 
     def add_unwatched(self, place: str) -> None:
-        names = self.names_of(place) + _REFLECTION
+        self._spread(self.names_of(place) + _REFLECTION)
+
+    def _spread(self, names: list[str]) -> None:
         for name in names:
             if name not in self._unwatched:
                 self._unwatched.add(name)

@@ -27,7 +27,8 @@ from ._action import Action
 from ._code import names_in, texts_in
 from ._entity import Entity
 from ._hints import is_record, member_names
-from ._reach import Reach, imports_in, is_stateless, names_reached
+from ._library_use import imports_in, taken_by
+from ._reach import COMPUTED_IMPORTS, Reach, is_stateless, names_reached
 from ._saved import Saved, SavedSlots
 from ._saved_names import SavedClass, SavedNames
 
@@ -172,6 +173,9 @@ class Search:
             reach.add_unwatched(place)
         elif kind is types.WrapperDescriptorType or part is msgspec.structs.force_setattr:
             reach.leads_to(place, [part.__name__])
+        if kind in (types.FunctionType, types.BuiltinFunctionType):
+            # It may have been imported under another name.
+            reach.leads_to(place, {part.__name__} & COMPUTED_IMPORTS)
         if kind is Action and (code := getattr(inspect.unwrap(part), "__code__", None)):
             reach.named_by_actions.update(names_in(code))
         if issubclass(kind, types.ModuleType):
@@ -180,8 +184,7 @@ class Search:
             modules = [part.__module__ or "builtins"]
             if kind is types.FunctionType and _has_own_code(part):
                 reach.leads_to(place, names_reached(part.__code__))
-                modules += filter(None, imports_in(part.__code__))
-                self._add([sys.modules.get(str(it)) for it in modules[1:]], place)
+                modules += imports_in(part.__code__)
             elif kind is types.FunctionType:
                 # A library's decorator gives its wrapper the module of what it wraps.
                 modules.append(part.__globals__.get("__name__", "builtins"))
@@ -328,7 +331,11 @@ class Search:
             self._save_names(SavedNames(function, name))
         if is_own:
             self._mentioned.update(names_in(function.__code__), texts_in(function.__code__))
-            return [*cells, function.__defaults__, *(function.__kwdefaults__ or {}).values()]
+            taken, may_change = taken_by(function, lambda it: _is_own_module(it) or _is_own(it))
+            if may_change:
+                self.reach.add_unwatched(name)
+            defaults = [function.__defaults__, *(function.__kwdefaults__ or {}).values()]
+            return [*cells, *defaults, *taken]
         return [it for it in gc.get_referents(*cells) if type(it) is types.FunctionType]
 
     def _look_at_cache(self, cache: _native.Cache, name: str) -> None:

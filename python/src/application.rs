@@ -26,7 +26,8 @@ use crate::function::Function;
 use crate::interpreter::attach;
 use crate::interrupt::{self, Interruptible};
 use crate::module_state::{
-    as_loaded, has_mixed_changes, name_changes, note_more_changes, tally, were_runs_apart,
+    as_loaded, has_mixed_changes, name_changes, note_more_changes, tally, try_undoing,
+    untried_changes, were_runs_apart,
 };
 use crate::recursion::{OwnLimit, check_limit, with_own_limit};
 use crate::sorted_map::MapField;
@@ -323,13 +324,14 @@ impl epochwright_engine::Application for Functions {
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let function = self.functions[usize::from(invocation.function.0)].get();
         let run = |py: Python<'_>, scope| {
-            let mut recording = Recording::of(scope);
-            let returned = self.run(py, invocation, &mut recording);
-            if has_mixed_changes() && returned != Err(Stop::Pending) {
-                // The engine judges such a call by a later run, which finds the caches filled.
-                return Err(Stop::out_of_stack());
+            let (mut recording, began) = (Recording::of(scope), Instant::now());
+            let mut returned = self.run(py, invocation, &mut recording);
+            if !has_mixed_changes() {
+                returned = self.check_changes(py, invocation, &recording, began, returned);
             }
-            self.refuse_counting(py, invocation, recording, returned)
+            // The engine judges such a call by a later run, which finds the caches filled.
+            let is_spoiled = has_mixed_changes() && returned != Err(Stop::Pending);
+            if is_spoiled { Err(Stop::out_of_stack()) } else { returned }
         };
         with_own_limit(scope.stack_factor(), || {
             match attach(|py| as_loaded(py, Some(&function.name), || run(py, scope))) {
@@ -339,6 +341,9 @@ impl epochwright_engine::Application for Functions {
         })
     }
 }
+
+/// A longer run is not repeated to try undoing its changes, since that counts toward the call's time.
+const MAX_TRIED_TIME: Duration = Duration::from_millis(500);
 
 impl Functions {
     fn run(
@@ -385,13 +390,13 @@ impl Functions {
         })
     }
 
-    /// Runs a function that has changed a global once more, with that change in place. It aborts if
-    /// it then does something else, as one does that takes a number from a counter.
-    fn refuse_counting(
+    /// Checks that a function's changes to globals can be undone, and that it does not count on them.
+    fn check_changes(
         &self,
         py: Python<'_>,
         invocation: Invocation<'_>,
-        mut recording: Recording<'_>,
+        recording: &Recording<'_>,
+        began: Instant,
         returned: Result<Json, Stop>,
     ) -> Result<Json, Stop> {
         let function = self.functions[usize::from(invocation.function.0)].get();
@@ -399,14 +404,41 @@ impl Functions {
         else {
             return returned;
         };
+        let untried = (began.elapsed() < MAX_TRIED_TIME).then(|| untried_changes(py)).flatten();
+        let returned = self.refuse_counting(py, invocation, recording, names, returned);
+        if let Some(changes) = untried
+            && check_limit().is_ok()
+            && !recording.is_interrupted()
+            && let Some(mut replay) = recording.replay()
+        {
+            try_undoing(&changes, || drop(self.run(py, invocation, &mut replay)));
+        }
+        returned
+    }
+
+    /// Runs a function that has changed a global once more, with that change in place. It aborts if
+    /// it then does something else, as one does that takes a number from a counter.
+    fn refuse_counting(
+        &self,
+        py: Python<'_>,
+        invocation: Invocation<'_>,
+        recording: &Recording<'_>,
+        names: String,
+        returned: Result<Json, Stop>,
+    ) -> Result<Json, Stop> {
+        let function = self.functions[usize::from(invocation.function.0)].get();
         *function.doubtful_changes.lock() = Some(names.clone());
         let result = check_limit().and(returned)?;
         let is_harmless = recording.replay().is_none_or(|mut replay| {
             let (before, again) = (tally(py), self.run(py, invocation, &mut replay));
             // A cache may make other calls once it is filled. But it does not go on counting.
-            replay
-                .has_same_outcome(&again, &result)
-                .unwrap_or_else(|| tally(py) == before && !function.has_counted.load(Relaxed))
+            replay.has_same_outcome(&again, &result).unwrap_or_else(|| {
+                let counts_on = before.zip(tally(py)).is_some_and(|(before, after)| {
+                    // A cache may also have kept a result that was another call's.
+                    if replay.has_other_results { before.0 != after.0 } else { before != after }
+                });
+                !counts_on && !function.has_counted.load(Relaxed)
+            })
         });
         note_more_changes();
         if is_harmless {

@@ -134,6 +134,13 @@ impl Keeper {
         found
     }
 
+    /// The next look finds them too.
+    fn changed_so_far(&self, py: Python<'_>) -> Vec<usize> {
+        let changed = self.changed(py, false);
+        STAMPS.lock().touched.extend(&changed);
+        changed
+    }
+
     fn ask<'py>(
         &self,
         py: Python<'py>,
@@ -286,18 +293,41 @@ pub(crate) fn name_changes(py: Python<'_>) -> Option<String> {
     keeper.ask(py, "name_changes", (changed,)).extract().ok().or(EARLY_CHANGES.take())
 }
 
-/// Whether the running function and an import have changed the same sequence, neither seeing the other's
-/// change. Both may have run the same set-up, so the run must not count. The next one imports nothing.
+/// Whether setting the running function's changes aside may have spoiled its run, which then must not count.
+/// An import may have run the same set-up and added to the same sequence, or a callee may have seen only
+/// a set-up's flag. Neither happens in the next run.
 pub(crate) fn has_mixed_changes() -> bool {
     IS_MIXED.get()
 }
 
-/// Differs once a global integer has changed, or a collection has grown or shrunk.
-pub(crate) fn tally(py: Python<'_>) -> Option<i64> {
+/// The first differs once a variable's integer has changed. The second also does once one in a collection
+/// has, or a collection has grown or shrunk.
+pub(crate) fn tally(py: Python<'_>) -> Option<(i64, i64)> {
     let keeper = KEEPER.get()?;
+    keeper.ask(py, "tally", (keeper.changed_so_far(py),)).extract().ok()
+}
+
+/// Describes the running function's changes, if they are to be undone and [`try_undoing`] has not passed
+/// them yet. A thread might see the trial, so there is none beside one.
+pub(crate) fn untried_changes(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
+    let keeper = KEEPER.get().filter(|_| WAITS_BEFORE.get().is_none())?;
+    let function = FUNCTION.with_borrow(|it| it.as_ref().map(|name| name.clone_ref(py)));
+    Some(keeper.ask(py, "untried", (function, keeper.changed_so_far(py))))
+        .filter(|it| !it.is_none())
+}
+
+/// Undoes the running function's changes, and has it `run` again. If that does not make them again, some
+/// state is out of sight, such as the flag of a set-up. Then they come back, and stay.
+pub(crate) fn try_undoing(changes: &Bound<'_, PyAny>, run: impl FnOnce()) {
+    let (py, Some(keeper)) = (changes.py(), KEEPER.get()) else { return };
+    let undone = keeper.ask(py, "set_aside", (keeper.changed(py, false),));
+    run();
     let changed = keeper.changed(py, false);
-    STAMPS.lock().touched.extend(&changed);
-    keeper.ask(py, "tally", (changed,)).extract().ok()
+    if keeper.ask(py, "end_trial", (changes, undone, &changed)).is_truthy().unwrap_or(true) {
+        STAMPS.lock().touched.extend(changed);
+    } else if EARLY_CHANGES.with_borrow(Option::is_some) {
+        IS_MIXED.set(true);
+    }
 }
 
 pub(crate) fn note_more_changes() {

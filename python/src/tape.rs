@@ -1,13 +1,14 @@
 //! Records what a function asks of the engine, so that it can be run again without any effect.
 //!
 //! That shows whether it counts on its own change to a global variable. A cache only spares it work, so the
-//! second run may leave out reads, and calls whose results it has kept.
+//! second run may leave out reads, and calls whose results it has kept. A trial run after the change has been
+//! undone shows whether that was all of it.
 
 use std::any::Any;
 use std::sync::Arc;
 
 use epochwright_engine::{
-    Entries, FieldId, IntegerField, Invocation, Json, Level, Scope, Span, Stop, Stored,
+    Entries, FieldId, FunctionId, IntegerField, Invocation, Json, Level, Scope, Span, Stop, Stored,
 };
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -33,6 +34,7 @@ pub(crate) trait TapedScope: Scope {
     }
 }
 
+#[derive(Clone)]
 enum Answer {
     Number(u64),
     Field(Option<Json>),
@@ -41,9 +43,11 @@ enum Answer {
     Call { result: Json, came_back: bool, saved: Vec<FieldId> },
 }
 
+#[derive(Clone)]
 struct Step {
     /// A hash of what was asked.
     request: u64,
+    kind: Kind,
     is_optional: bool,
     answer: Answer,
 }
@@ -62,6 +66,14 @@ enum Request<'a> {
     Clear(FieldId),
     Schedule(Option<&'a str>, u64, Invocation<'a>),
     Emit(&'a str, u64),
+}
+
+/// Requests of one kind have answers of one type.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Effect,
+    Call { function: FunctionId, result_used: bool },
+    Other,
 }
 
 struct Hash(u64);
@@ -88,6 +100,16 @@ impl Request<'_> {
         postcard::serialize_with_flavor(self, Hash(0)).expect("hashing cannot fail")
     }
 
+    fn kind(&self) -> Kind {
+        match *self {
+            Self::Call(Invocation { function, result_used, .. }) => {
+                Kind::Call { function, result_used }
+            }
+            Self::Put(..) | Self::Schedule(..) | Self::Emit(..) => Kind::Effect,
+            _ => Kind::Other,
+        }
+    }
+
     fn is_optional(&self) -> bool {
         match self {
             Self::Read(_) | Self::Exists | Self::Entries(_) | Self::Count(_) => true,
@@ -103,7 +125,7 @@ fn hash(bytes: &[u8]) -> u64 {
 }
 
 /// The hash of each field's last value. Earlier ones are written before calls, which a cache may spare.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Writes {
     last: SmallVec<[(FieldId, u64); 4]>,
     is_muted: bool,
@@ -133,16 +155,20 @@ impl<'a> Recording<'a> {
         Self { engine, steps: Vec::new(), bytes: 0, now: None, writes: Writes::default() }
     }
 
-    /// Only for a run that has returned a result, since stops are not recorded.
-    pub(crate) fn replay(&mut self) -> Option<Replay> {
+    /// Stops are not recorded, so another run leaves the tape where this one was stopped.
+    pub(crate) fn replay(&self) -> Option<Replay> {
         (self.bytes <= MAX_BYTES).then(|| Replay {
-            steps: std::mem::take(&mut self.steps),
+            steps: self.steps.clone(),
             next: 0,
             now: self.now,
             revision: 0,
-            first_writes: std::mem::take(&mut self.writes),
+            first_writes: self.writes.clone(),
             writes: Writes::default(),
             has_strayed: false,
+            answered: 0,
+            has_guessed: false,
+            has_other_requests: false,
+            has_other_results: false,
         })
     }
 
@@ -166,7 +192,7 @@ fn record(
     *total += size_of::<Step>() + bytes;
     if *total <= MAX_BYTES {
         let (is_optional, answer) = (request.is_optional(), answer());
-        steps.push(Step { request: request.hash(), is_optional, answer });
+        steps.push(Step { request: request.hash(), kind: request.kind(), is_optional, answer });
     }
 }
 
@@ -247,18 +273,21 @@ impl Scope for Recording<'_> {
     }
 
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
+        self.engine.put_entry(field, key, value)?;
         self.number(&Request::Put(field, hash(key), value.map(hash)), 0);
-        self.engine.put_entry(field, key, value)
+        Ok(())
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        self.engine.clear_entries(field)?;
         self.number(&Request::Clear(field), 0);
-        self.engine.clear_entries(field)
+        Ok(())
     }
 
     fn schedule(&mut self, name: Option<&str>, time: u64, call: Invocation) -> Result<(), Stop> {
+        self.engine.schedule(name, time, call)?;
         self.number(&Request::Schedule(name, time, call), 0);
-        self.engine.schedule(name, time, call)
+        Ok(())
     }
 
     fn call(&mut self, call: Invocation<'_>) -> Result<Json, Stop> {
@@ -306,10 +335,18 @@ pub(crate) struct Replay {
     first_writes: Writes,
     writes: Writes,
     has_strayed: bool,
+    answered: usize,
+    /// It has left out a step or changed their order, so an answer may have been another step's.
+    has_guessed: bool,
+    /// It has gone on from a request that the first run did not make, as if that were the first's.
+    has_other_requests: bool,
+    /// And it has used what such a request returned.
+    pub(crate) has_other_results: bool,
 }
 
 impl Replay {
-    /// Unknown if it has left the tape, since other reads and calls may come to the same.
+    /// Unknown if it has left the tape, since other reads and calls may come to the same. Another outcome
+    /// is known only if it has made all the first run's requests, in the first run's order.
     pub(crate) fn has_same_outcome(
         &self,
         again: &Result<Json, Stop>,
@@ -317,14 +354,30 @@ impl Replay {
     ) -> Option<bool> {
         let is_complete = self.steps[self.next..].iter().all(|it| it.is_optional);
         let is_same = again.as_ref() == Ok(first) && self.writes.last == self.first_writes.last;
-        (!self.has_strayed && (is_complete || !is_same)).then_some(is_same)
+        let is_exact = !self.has_guessed && self.answered == self.steps.len();
+        let is_known = if is_same { is_complete } else { is_exact };
+        (is_known && !self.has_strayed && !self.has_other_requests).then_some(is_same)
     }
 
-    /// Goes on to this request, if only optional ones come before it.
-    fn advance(&mut self, request: u64) -> Option<usize> {
+    fn note_answer(&mut self, at: usize) {
+        self.has_guessed |= at != self.answered;
+        self.answered += 1;
+    }
+
+    /// Goes on to such a step, if only optional ones come before it.
+    fn advance(&mut self, is_it: impl Fn(&Step) -> bool) -> Option<usize> {
         let mut ahead = self.steps.iter().enumerate().skip(self.next);
-        let (at, step) = ahead.find(|(_, it)| it.request == request || !it.is_optional)?;
-        (step.request == request).then(|| self.next = at + 1).map(|()| at)
+        let (at, step) = ahead.find(|(_, it)| is_it(it) || !it.is_optional)?;
+        is_it(step).then(|| self.next = at + 1).map(|()| at)
+    }
+
+    /// Lets the run go on, since it may raise a counter only after it has used the number.
+    fn stand_in(&mut self, request: &Request) -> Option<usize> {
+        let kind = request.kind();
+        let at = self.advance(|it| it.kind == kind && kind != Kind::Other)?;
+        self.has_other_requests = true;
+        self.has_other_results |= request.is_optional();
+        Some(at)
     }
 
     fn answer(&mut self, request: &Request) -> Result<&Answer, Stop> {
@@ -334,16 +387,18 @@ impl Replay {
             Request::Read(_) => {
                 let (past, ahead) = self.steps.split_at(self.next);
                 let is_it = |step: &Step| step.request == hash;
-                let is_read =
-                    |it: &&Step| it.is_optional && !matches!(it.answer, Answer::Call { .. });
-                let soon = ahead.iter().take_while(is_read).position(is_it);
+                let keeps_fields = |it: &&Step| {
+                    it.is_optional && !matches!(it.answer, Answer::Call { came_back: true, .. })
+                };
+                let soon = ahead.iter().take_while(keeps_fields).position(is_it);
                 (soon.map(|at| self.next + at))
                     .or_else(|| past.iter().rposition(is_it))
                     .or_else(|| self.steps.iter().position(is_it))
             }
-            _ => self.advance(hash),
+            _ => self.advance(|it| it.request == hash).or_else(|| self.stand_in(request)),
         };
         self.has_strayed |= found.is_none();
+        found.inspect(|&at| self.note_answer(at));
         found.map(|at| &self.steps[at].answer).ok_or(Stop::Pending)
     }
 
@@ -392,7 +447,8 @@ impl Scope for Replay {
     }
 
     fn add(&mut self, field: IntegerField, amount: i64) -> bool {
-        self.advance(Request::Add(field, amount).hash()).is_some()
+        let hash = Request::Add(field, amount).hash();
+        self.advance(|it| it.request == hash).map(|at| self.note_answer(at)).is_some()
     }
 
     fn exists(&mut self) -> Result<bool, Stop> {

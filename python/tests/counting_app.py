@@ -8,6 +8,7 @@ from datetime import timedelta
 from epochwright import Abort, Entity, SortedMap
 
 NEXT = HITS = IS_FILLED = QUEUED = 0
+FREE, TAKEN = [3, 2, 1], [0]
 SOLD: list[str] = []
 BY_SHOW: dict[str, int] = {}
 TALLY = Counter[str]()
@@ -100,6 +101,56 @@ class Desk(Entity):
             Desk("catalog").prices(missing)
         self.delete()
         return sum(MEMO.get(it, 0) for it in items)
+
+    def charge(self, cents: int) -> None:
+        self.last = self.last + cents
+
+    def charge_back(self, key: str) -> None:
+        Desk(key).charge(100)
+
+    def buy(self, deletes: bool, counts_hits: bool) -> int:
+        before = self.last
+        if deletes:
+            self.delete()
+        for _ in range(2):
+            Desk("item").charge_back(self.key)
+        if counts_hits:
+            remembered("tea", lambda: Desk("catalog").prices(["tea"])["tea"])
+        elif "tea" not in MEMO:
+            MEMO.update(Desk("catalog").prices(["tea"]))
+        return self.last + MEMO["tea"] - (0 if deletes else before)
+
+    def poll(self) -> int:
+        if "start" not in MEMO:
+            MEMO["start"] = 0 * self.random.randrange(1 << 60)
+        return self.random.randrange(1 << 60) + MEMO["start"]
+
+    def issue_at_a_cached_price(self) -> int:
+        return remembered("tea", lambda: Desk("catalog").prices(["tea"])["tea"]) + number("global")
+
+    def issue_and_then_count(self, use: str) -> int:
+        global NEXT
+        ticket = FREE[-1] if use == "pool" else NEXT
+        if use == "map":
+            self.tickets[ticket] = "sold"
+        elif use == "result":
+            self.last = Desk("catalog").prices([str(ticket)]).get("tea", 0)
+        else:
+            Desk(f"ticket-{ticket}").charge(1)
+        if use == "pool":
+            TAKEN.append(FREE.pop())
+        else:
+            NEXT += 1
+        return ticket
+
+    def known_prices(self, items: list[str]) -> list[int]:
+        return [10 * (it == "tea") for it in items]
+
+    def look_up(self) -> int:
+        missing = [it for it in ("tea", "bag") if it not in MEMO]
+        found = zip(missing, Desk("catalog").known_prices(missing), strict=False)
+        MEMO.update(it for it in found if it[1])
+        return MEMO["tea"]
 
     def sell_from_stock(self) -> None:
         if number("global") > 2:

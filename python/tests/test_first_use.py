@@ -162,6 +162,59 @@ SET_UPS = {
             import json
             if not hasattr(json, "is_done"): setattr(json, "is_done", True); TAXES.append(19)
     """,
+    "a class of Python": """
+        def set_up():
+            if not hasattr(logging.Filter, "is_done"): logging.Filter.is_done = 1; TAXES.append(19)
+    """,
+    "a replaced function": """
+        def set_up():
+            if logging.shutdown is not print: logging.shutdown = print; TAXES.append(19)
+    """,
+    "a dict in Python's module": """
+        import html.entities
+        def set_up():
+            if "vat" not in html.entities.html5: html.entities.html5["vat"] = ""; TAXES.append(19)
+    """,
+    "a computed import of a library": """
+        import kit
+        from importlib import import_module as get
+        def set_up():
+            if not (hooks := get("kit").HOOKS): hooks.append(1); TAXES.append(19)
+    """,
+    "a new subclass": """
+        class Rule: ...
+        def set_up():
+            if not FLAG: FLAG.append(type("Vat", (Rule,), {}))
+            TAXES[:] = [19 for _ in Rule.__subclasses__()]
+    """,
+    "a class that a helper marks": """
+        def mark(it): it.is_done = True
+        def set_up():
+            if not hasattr(logging.Filter, "is_done"): mark(logging.Filter); TAXES.append(19)
+    """,
+    "an abstract base, before a call that needs it too": """
+        import abc
+        class Rule(abc.ABC): ...
+        def fill():
+            if not issubclass(int, Rule): Rule.register(int); TAXES.append(19)
+        class Office(Entity):
+            def vat(self) -> int: fill(); return sum(TAXES)
+        def set_up():
+            fill()
+            assert all(Office(key).vat() == 19 for key in "abcdef")
+    """,
+    "loguru": """
+        from loguru import logger
+        def set_up():
+            if not FLAG: FLAG.append(logger.add(lambda _: None))
+            TAXES[:] = [18 + FLAG[0]]
+    """,
+    "loguru in a helper": """
+        from loguru import logger
+        def quiet(it): it.remove(0)
+        def set_up():
+            if not FLAG: quiet(logger); FLAG.append(1); TAXES.append(19)
+    """,
     "a special name": """
         class Rates:
             __instance__ = None
@@ -199,7 +252,7 @@ SET_UPS = {
     """,
     "a late module's local": """
         def set_up():
-            local = importlib.import_module("late").LOCAL
+            local = load("late").LOCAL
             if not hasattr(local, "is_done"): local.is_done = True; TAXES.append(19)
     """,
     "a logger that no module holds": """
@@ -222,12 +275,12 @@ SET_UPS = {
             if not FLAG: FLAG.append(1); TAXES.append(19)
         def set_up(): fill(); Loader("b").load() + Loader("a").load()
         class Loader(Entity):
-            def load(self) -> str: return importlib.import_module("plugin").__name__
+            def load(self) -> str: return load("plugin").__name__
     """,
     "an import that sets up too": """
         def fill():
             if not FLAG: FLAG.append(1); TAXES.append(19)
-        def set_up(): fill(); importlib.import_module("plugin")
+        def set_up(): fill(); load("plugin")
     """,
 }
 SHOP = """
@@ -235,6 +288,12 @@ import importlib, logging, queue
 from epochwright import Entity
 
 FLAG, TAXES = [], []
+
+def take_all_modules_into_the_version(name): importlib.import_module(name)
+
+def load(name):
+    exec(f"import {name} as it", found := {})
+    return found["it"]
 
 class Till(Entity):
     def gross(self) -> int:
@@ -262,14 +321,14 @@ def test_nor_is_one_that_is_hard_to_follow(
     assert three_calls(tmp_path, monkeypatch, SET_UPS[name]) == [119] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W118: its classes are not watched")
-def test_nor_is_one_whose_flag_is_on_a_class_of_python(
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W118: a trial adds to it again")
+def test_nor_is_one_whose_helper_adds_to_a_class_of_python(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     set_up = """
+        def add(it): it.vat = getattr(it, "vat", 0) + 19
         def set_up():
-            if not hasattr(logging.Filter, "is_done"):
-                logging.Filter.is_done = True
-                TAXES.append(19)
+            if not FLAG: FLAG.append(1); add(logging.Filter)
+            TAXES[:] = [logging.Filter.vat]
     """
     assert three_calls(tmp_path, monkeypatch, set_up) == [119] * 3

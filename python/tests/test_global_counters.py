@@ -33,11 +33,26 @@ def test_a_global_counter_issues_no_ticket(client: Client, kind: str, use: str) 
     assert desk.state() == client.entity("desk", "other").state() == [0, [], 0]
 
 
-@pytest.mark.parametrize("function", ["issue_for_own_caller", "issue_beside_a_queue"])
+@pytest.mark.parametrize(
+    "function", ["issue_for_own_caller", "issue_beside_a_queue", "issue_at_a_cached_price"]
+)
 def test_nor_in_a_callee_or_where_the_change_stays(client: Client, function: str) -> None:
     for key in "abcdef" * 2:
         with pytest.raises(Aborted, match="not_deterministic"):
             getattr(client.entity("desk", key), function)()
+
+
+@pytest.mark.parametrize("use", ["call", "map", "pool", "result"])
+def test_nor_if_it_is_raised_after_its_use(tmp_path: Path, use: str) -> None:
+    """Each has a cluster of its own, since a function that has counted once is doubted for good."""
+    (app := tmp_path / "app.py").write_text(Path(counting_app.__file__).read_text())
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        with pytest.raises(Aborted, match="not_deterministic"):
+            client.entity("desk", "a").issue_and_then_count(use=use)
+
+
+def test_a_cache_of_only_the_known_prices_commits(client: Client) -> None:
+    assert client.entity("desk", "cart").look_up() == 10
 
 
 def test_caches_and_counters_that_decide_nothing_commit(client: Client) -> None:
@@ -54,6 +69,19 @@ def test_so_does_a_cache_that_asks_only_for_what_it_lacks(
     client: Client, items: list[str], asks_twice: bool
 ) -> None:
     assert client.entity("desk", "cart").check_out(items=items, asks_twice=asks_twice) == 10
+
+
+@pytest.mark.parametrize("counts_hits", [False, True])
+@pytest.mark.parametrize("deletes", [False, True])
+def test_and_one_after_calls_that_came_back(
+    client: Client, deletes: bool, counts_hits: bool
+) -> None:
+    for _ in range(2):
+        assert client.entity("desk", "basket").buy(deletes=deletes, counts_hits=counts_hits) == 210
+
+
+def test_a_second_run_that_got_a_guess_proves_nothing(client: Client) -> None:
+    assert client.entity("desk", "dice").poll() >= 0
 
 
 def test_a_call_that_takes_no_number_lets_no_later_one_pass(client: Client) -> None:

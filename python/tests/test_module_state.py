@@ -359,3 +359,31 @@ def test_a_function_may_add_to_a_list_between_many_imports_that_do(tmp_path: Pat
     load = "for n in range(6): HEAP.append(n); lazy(f'plugin{n}'); Script(str(n)).run('', '0') * 1"
     with scripts(tmp_path) as run:
         assert [run(once(load), "len(HEAP)") for _ in range(2)] == ["14"] * 2
+
+
+PLAIN_USES = """
+import datetime, decimal, json, logging, math, os, re, sys
+from epochwright import Abort, Entity
+
+PRICES = {"tea": 100}
+
+class Till(Entity):
+    date: datetime.date | None = None
+
+    def discount(self) -> None:
+        from .fees import FEE
+        self.date = datetime.date(2020, 1, 1) + datetime.timedelta(math.floor(1.5))
+        logging.getLogger("shop").info(json.dumps(datetime.timezone.utc, default=str))
+        print(re.compile("a", re.I), decimal.Decimal(1), os.fspath("a"), file=sys.stderr)
+        PRICES["tea"] -= FEE
+        raise Abort(str(PRICES["tea"]))
+"""
+
+
+def test_no_change_stays_for_a_relative_import_or_a_plain_use_of_python(tmp_path: Path) -> None:
+    (shop := tmp_path / "shop").mkdir()
+    for name, text in {"__init__": "", "fees": "FEE = 1", "app": PLAIN_USES}.items():
+        (shop / f"{name}.py").write_text(text)
+    with up(shop / "app.py", tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        for _ in range(3):
+            assert pytest.raises(Aborted, client.entity("till", "a").discount).value.code == "99"
