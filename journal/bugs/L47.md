@@ -6,11 +6,18 @@
 
 **Cause.** An entity notes its index entries in a hidden field, which every change reads. Over 255 bytes that is a large value, and [mirrors](L33.md#mirrors) leave those out.
 
-**Options.** They were worked out only on paper.
+**Options.** The first three were worked out only on paper. We built the fourth.
 
 1. *Go on without the note.* The old entries would stay in the index, and a unique value would stay taken. An epoch's result would also depend on the store's damage, so a replay could differ.
 2. *Keep the note in the row or in a map.* That changes the stored format, and what old logs replay to.
 3. *Mirror the segments that have a note.* A segment has all of a partition's large values, so those would be stored twice too. Fetches, mending and backups also assume that no mirror has any.
-4. *Compute the note again from the fields, and check it against its stored hash.* That changes no result, so it is the most promising. But a note also depends on the order of earlier changes, on conversions and on dropped indexes.
+4. *Compute the note again from the fields, and check it against its stored hash.* That changes no result and no format.
 
-**Still open.** Only putting the object back, or restoring a backup, ends it. The documents now say so. `an_entity_with_a_long_indexed_value_can_be_changed_after_a_loss` is expected to fail.
+**Fix.** When the store cannot give a note, the worker computes it from the entity's fields, in each order that its entries may have (`lost_note.rs`). It uses only one that has the stored hash. Exports no longer read long notes.
+
+**Test.** `an_entity_whose_index_note_is_lost_can_be_exported_changed_and_deleted` runs real processes. Before the fix, its first change got `retry`.
+
+**Cost.** The note is stored again only when an indexed field changes. Until then it is computed after each failed fetch, and backups report it as lost.
+
+**Still open.** A note cannot be computed if an indexed field is itself a large value that is lost or not in memory, or needs a conversion. The same holds while an index is being built or dropped, and may hold with over six indexes.
+Only putting the object back, or restoring a backup, then ends it. `an_entity_whose_indexed_value_is_lost_can_be_deleted` is expected to fail.

@@ -31,19 +31,19 @@ pub(super) struct Indexed {
 
 /// It has no entity key, so a function does the same on any row with the same values.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Noted {
+pub(super) struct Noted {
     /// A plain field has been assigned, so the entity exists whatever its maps have.
-    has_field: bool,
-    entries: Vec<NotedEntry>,
+    pub(super) has_field: bool,
+    pub(super) entries: Vec<NotedEntry>,
     /// All that decided those entries, or that an index has none.
-    conversions: Vec<Conversion>,
+    pub(super) conversions: Vec<Conversion>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct NotedEntry {
-    index: IndexId,
-    shard: u8,
-    values: ByteBuf,
+pub(super) struct NotedEntry {
+    pub(super) index: IndexId,
+    pub(super) shard: u8,
+    pub(super) values: ByteBuf,
 }
 
 pub(super) fn noted_conversions(note: &[u8]) -> Vec<Conversion> {

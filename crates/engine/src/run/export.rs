@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use super::Catalog;
 use crate::model::application::live_types;
+use crate::model::index::NOTED;
 use crate::model::key::{EntityKey, KeyHead, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, VALUE_ID};
 use crate::model::timer::{TIMERS, Timer};
@@ -55,8 +56,11 @@ impl Selection {
         [ENTITY, if self.has_values { FIELD } else { VALUE_ID }, ENTRY]
     }
 
-    /// Takes the key of a snapshot entry.
+    /// Takes the key of a snapshot entry. It leaves out a long note of index entries, which may be lost.
     pub fn contains(&self, key: &[u8]) -> bool {
+        if matches!(key, [FIELD | VALUE_ID, ..]) && key.ends_with(&NOTED.0.to_le_bytes()) {
+            return false;
+        }
         entity_of(key).filter(|it| !self.exceptions.contains(*it)).is_some_and(|entity| match &self
             .keys
         {

@@ -1,11 +1,13 @@
 //! Finds the large values that are only in the store, and puts them back when they have been fetched.
 
 use super::{State, field_key, split_field_key};
+use crate::indexes::likely_notes;
 use crate::model::extent::CopyExtent;
+use crate::model::index::NOTED;
 use crate::model::key::EntityKey;
 use crate::model::kind::FIELD;
 use crate::model::large::Large;
-use crate::{Absent, Found};
+use crate::{Absent, Application, Found};
 
 impl State {
     /// The values of one of this worker's entities that `extent` covers and that are not in memory.
@@ -31,6 +33,18 @@ impl State {
         if let Some(large) = self.large(&found.key) {
             self.values.fill(&large, found);
         }
+    }
+
+    /// Makes the value from its entity's other fields, if it is an index's note and that gives its hash.
+    pub(crate) fn recompute(
+        &self,
+        absent: &Absent,
+        application: &dyn Application,
+    ) -> Option<Found> {
+        let (key, field) = split_field_key(&self.secret, absent.key.get(1..)?).ok()?;
+        let partition = self.held(self.partition_id(key.hash())).filter(|_| field == NOTED)?;
+        let notes = likely_notes(application, &key, &partition.read(&key));
+        notes.map(|note| Found::new(&absent.key, &note)).find(|found| absent.matches(found))
     }
 
     /// By its key in a snapshot.

@@ -42,26 +42,45 @@ fn a_cluster_recovers_without_its_objects_and_then_without_its_mirrors() {
     }
 }
 
-/// A known issue: see journal/bugs/L47.md.
-#[test]
-#[should_panic(expected = "it cannot be changed")]
-fn an_entity_with_a_long_indexed_value_can_be_changed_after_a_loss() {
+/// Crashes a cluster that has members with addresses of this length, and removes all objects but the mirrors.
+fn lose_objects(address_bytes: usize) -> Rig {
     let mut rig = club::start(&[]);
-    // The field is small, but the entity's copy of its entry is not.
-    let joined = rig.client.insist(&[line(
-        "join",
-        "ada",
-        "join",
-        json!({"email": "a".repeat(250), "friend": "bo"}),
-    )]);
-    assert_eq!(joined[0]["outcome"], "committed");
+    let joins = ["a", "b", "c"].map(|key| {
+        line(key, key, "join", json!({"email": key.repeat(address_bytes), "friend": "bo"}))
+    });
+    assert!(rig.client.insist(&joins).iter().all(|reply| reply["result"] == 1));
     run(&rig, &["export", "--entity=member"]);
     rig.cluster.kill_everything().unwrap();
     let objects = fs::read_dir(rig.path("store")).unwrap().map(Result::unwrap);
     let objects = objects.filter(|it| it.file_name().to_str().unwrap().starts_with('v'));
     objects.for_each(|it| fs::remove_file(it.path()).unwrap());
     rig.cluster.start_again(&club::OPTIONS).unwrap();
-    let visit = |key| [line(key, key, "visit", json!({}))];
-    rig.client.insist(&visit("bo"));
-    assert!(rig.client.attempt(&visit("ada")).is_some(), "it cannot be changed");
+    rig.client.insist(&[line("first", "new", "visit", json!({}))]);
+    rig
+}
+
+/// The field is small, but the entity's note of its index entry is a large value.
+#[test]
+fn an_entity_whose_index_note_is_lost_can_be_exported_changed_and_deleted() {
+    let rig = lose_objects(250);
+    let exported = run(&rig, &["export", "--entity=member"]);
+    assert!(["a", "b", "c"].iter().all(|key| exported.contains(&key.repeat(250))));
+    let outcome = |id: &str, key, function, args| {
+        rig.client.insist(&[line(id, key, function, args)]).remove(0)["outcome"].take()
+    };
+    let address = |of: &str| json!({"email": of.repeat(250), "friend": "bo"});
+    assert_eq!(outcome("visit", "a", "visit", json!({})), "committed");
+    assert_eq!(outcome("change", "b", "join", address("z")), "committed");
+    assert_eq!(outcome("delete", "c", "leave", json!({})), "committed");
+    let claims = ["a", "b", "c"].map(|of| outcome(&of.repeat(2), "new", "join", address(of)));
+    assert_eq!(claims, ["aborted", "committed", "committed"]);
+}
+
+/// A known issue: see journal/bugs/L47.md.
+#[test]
+#[should_panic(expected = "it cannot be deleted")]
+fn an_entity_whose_indexed_value_is_lost_can_be_deleted() {
+    let rig = lose_objects(300);
+    let reply = rig.client.attempt(&[line("delete", "a", "leave", json!({}))]);
+    assert!(reply.is_some(), "it cannot be deleted");
 }
