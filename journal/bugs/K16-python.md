@@ -9,6 +9,7 @@
 **Fix.** The version now has the hash of each shared library of the application's own that loading has mapped, whether `ctypes`, an extension or another library asked for it. The kernel lists those.
 
 **Cost.** An application with such a library gets a new version. Nodes on different platforms must declare it `per-node`.
+`up` has no copy of the library. So after a rebuild and a crash it refuses to start, until the earlier one is back or the operator accepts the new version.
 
 **Still open.** The system's libraries, what C code reads and what loading fetches are not in the version. Nor is a library in a temporary or a hidden folder, where compilers put what they make while loading, or one that a function is the first to load.
 A version must differ if results can, and must not differ between correct workers. One file, fetch or patch of `libc` decides a fee in one program and a log line in another, and which it is cannot be decided. These were considered:

@@ -172,6 +172,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W120](W120.md) | A counter that was raised after its use issued duplicates | fixed |
 | [W121](W121.md) | A set-up whose flag had a special name was undone in part | fixed |
 | [B58](B58.md) | A set-up of loguru on first use aborted every later call | fixed |
+| [W122](W122.md) | More ways to catch an `Abort` and commit | partly fixed |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 

@@ -1,6 +1,7 @@
 """The classes and decorators that an application is written with."""
 
 import builtins
+import gc
 import inspect
 import random
 import re
@@ -81,7 +82,11 @@ def _note_hidden_aborts() -> list[str]:
 
 def find_hidden_aborts() -> None:
     """Another base's `__init_subclass__` may not call that of `Abort`."""
-    _note_hidden_aborts()
+    if _note_hidden_aborts():
+        # A module may have made one of them already, as a constant.
+        for it in gc.get_objects():
+            if issubclass(type(it), Abort):
+                _native.note_abort(it)
     _native.watch_abort_classes(Abort.__subclasses__, _note_hidden_aborts)
     if type(build := builtins.__build_class__) is not _native.ClassBuilder:
         builtins.__build_class__ = _native.ClassBuilder(build, _note_instances)

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use epochwright_engine::Stop;
 use parking_lot::Mutex;
-use pyo3::exceptions::PyBaseException;
+use pyo3::exceptions::{PyAttributeError, PyBaseException, PyStopIteration};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyType, PyWeakrefReference};
@@ -121,12 +121,18 @@ pub(crate) fn with_unraised_aborts<T>(py: Python<'_>, run: impl FnOnce() -> T) -
     returned
 }
 
+/// `getattr` and loops catch these without giving them a traceback, so making one counts as raising it.
+fn is_caught_by_c_code(abort: &Bound<'_, PyAny>) -> bool {
+    abort.is_instance_of::<PyAttributeError>() || abort.is_instance_of::<PyStopIteration>()
+}
+
 /// Raises the first `Abort` that the running function has caught.
 pub(crate) fn raise_caught_abort(py: Python<'_>) -> PyResult<()> {
     let mut made = Vec::new();
     Frame::if_running(|frame| made = std::mem::take(&mut frame.aborts));
-    let own = made.into_iter().map(|abort| abort.into_bound(py));
-    let raised = own.chain(shared(py)).find(|abort| traceback_of(abort).is_some());
+    let mut own = made.into_iter().map(|abort| abort.into_bound(py));
+    let raised = own.find(|abort| traceback_of(abort).is_some() || is_caught_by_c_code(abort));
+    let raised = raised.or_else(|| shared(py).into_iter().find(|it| traceback_of(it).is_some()));
     raised.map_or(Ok(()), |abort| Err(PyErr::from_value(abort)))
 }
 

@@ -9,6 +9,7 @@ from dataclasses import make_dataclass
 from datetime import datetime
 from decimal import Decimal
 from typing import Annotated, Any, Generic, Literal, TypeVar
+from unittest import TestCase  # noqa: F401
 from zoneinfo import ZoneInfo
 
 import attrs
@@ -84,6 +85,9 @@ class Quiet(Exception):
 class Hidden(Quiet, Abort): ...
 
 
+HIDDEN = Hidden()
+
+
 def local_class():
     class Local(Quiet, Abort): ...
 
@@ -101,6 +105,31 @@ def local_class():
 def test_not_even_behind_a_base_that_hides_its_subclasses(kind):
     with pytest.raises(Aborted):
         Kit(Purse).entity(Purse, "ada").catch(f"self._pay('{kind}()')")
+
+
+class Missing(AttributeError, Abort): ...
+
+
+class Card:
+    @property
+    def limit(self):
+        raise Missing
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "self._pay('HIDDEN')",
+        "getattr(Card(), 'limit', 0)",
+        pytest.param(
+            "TestCase().assertRaises(Abort, self._pay, 'Abort(\"poor\")')",
+            marks=pytest.mark.xfail(strict=True, reason="W122: that takes the traceback away"),
+        ),
+    ],
+)
+def test_nor_if_it_is_a_constant_or_no_handler_runs(code):
+    with pytest.raises(Aborted):
+        Kit(Purse).entity(Purse, "ada").catch(code)
 
 
 def test_nor_if_its_class_is_gone_by_the_end() -> None:
