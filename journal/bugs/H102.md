@@ -10,4 +10,4 @@
 
 **Test.** `a_backup_has_all_that_is_in_the_mirror_of_a_lost_object` fails without the fix. In the case on real processes, the restored cluster took all of 500 new IDs.
 
-**Cost.** That file can be as long as the lost object, and a backup reads it twice.
+**Cost.** That file can be as long as the lost object, and a backup [reads it a few times](B59.md).

@@ -294,6 +294,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H100](H100.md) | Each new view forgot that the store was crowded | partly fixed |
 | [H101](H101.md) | A crashed `up --replicated` of fb3f8a36 did not open | fixed |
 | [H102](H102.md) | A backup that lacked only replies restored a cluster that refused new IDs | fixed |
+| [B59](B59.md) | One lost object made a backup read 2,000 times its size | fixed |
 | [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
 

@@ -52,33 +52,57 @@ impl Backups {
         let (store, name) = (&*source.store, object.to_string());
         let bytes = sizes(store).await?.get(&name).copied().unwrap_or(0);
         let mut left = Vec::from(self.read_bytes(store, &name, bytes).await?);
-        for (id, stack) in Vec::from_iter(manifest.stacks()) {
-            for segment in Vec::from_iter(stack.iter().filter(|it| it.object == object)) {
+        let mut lacking = Vec::new();
+        for (id, stack) in manifest.stacks() {
+            for segment in stack.iter().filter(|it| it.object == object) {
                 let extent = if is_mirrored(id.kind) { segment.whole() } else { segment.hashes() };
-                match source.get_if_intact(extent).await? {
-                    Some(bytes) if !bytes.is_empty() => {
-                        // An object without a salt that ends neatly, but early, counts as another cluster's.
-                        if left.len() < extent.end() as usize {
-                            left.resize(extent.end() as usize + 1, 0);
-                        }
-                        left[extent.offset as usize..extent.end() as usize].copy_from_slice(&bytes);
-                    }
-                    None if kind::is_essential(id.kind) => return Ok(None),
-                    _ => {}
-                }
+                lacking.extend((extent.bytes > 0).then_some((extent, id.kind)));
             }
         }
-        Ok(Some(left.into()))
+        // There may be thousands of segments, so each copy is read once for all of them.
+        let end = lacking.iter().map(|(extent, _)| extent.end()).max().unwrap_or(0);
+        let step = self.tuning.slice_bytes;
+        let slices = (0..end).step_by(step as usize);
+        let slices = slices.map(|offset| Extent { object, offset, bytes: step.min(end - offset) });
+        let (mut copy, mut doubt) = (Vec::new(), None);
+        for slice in slices.clone() {
+            match source.get_what_is_left(slice).await {
+                Ok(bytes) => copy.extend_from_slice(&bytes),
+                Err(error) if error.is_outage() => return Err(error),
+                Err(error) => doubt = doubt.or(Some(error).filter(Error::is_transient)),
+            }
+            copy.resize(slice.end() as usize, 0);
+        }
+        put_back(&mut lacking, &copy, &mut left);
+        if !lacking.is_empty()
+            && let Some(mirror) = source.mirror(object).await?
+        {
+            copy.clear();
+            for slice in slices {
+                copy.extend_from_slice(&source.read_mirrored(&mirror, slice).await?);
+            }
+            put_back(&mut lacking, &copy, &mut left);
+        }
+        match doubt.filter(|_| !lacking.is_empty()) {
+            Some(error) => Err(error),
+            None if lacking.iter().any(|(_, it)| kind::is_essential(*it)) => Ok(None),
+            None => Ok(Some(left.into())),
+        }
     }
 }
 
-impl Snapshots {
-    /// Every error is transient.
-    async fn get_if_intact(&self, extent: Extent) -> Result<Option<Bytes>, Error> {
-        let read = if extent.bytes == 0 { Ok(Bytes::new()) } else { self.get(extent).await };
-        match read {
-            Err(error) if error.is_transient() => Err(error),
-            read => Ok(read.ok().filter(|bytes| extent.is_intact(bytes))),
+/// Moves to `left` the extents that are intact in `copy`, which reaches to the end of the last.
+fn put_back(lacking: &mut Vec<(Extent, u8)>, copy: &[u8], left: &mut Vec<u8>) {
+    lacking.retain(|(extent, _)| {
+        let place = extent.offset as usize..extent.end() as usize;
+        let is_intact = extent.is_intact(&copy[place.clone()]);
+        if is_intact {
+            // An object without a salt that ends neatly, but early, counts as another cluster's.
+            if left.len() < place.end {
+                left.resize(place.end + 1, 0);
+            }
+            left[place.clone()].copy_from_slice(&copy[place]);
         }
-    }
+        !is_intact
+    });
 }

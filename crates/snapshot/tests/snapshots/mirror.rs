@@ -240,3 +240,27 @@ fn a_backup_has_all_that_is_in_the_mirror_of_a_lost_object() {
         assert_eq!(restored(), expected, "{}", lost.0);
     }
 }
+
+#[test]
+fn a_backup_does_not_read_a_damaged_object_again_for_each_segment() {
+    let mut cluster = Cluster::new(Tuning::DEFAULT, Placement::even(200, 1));
+    block_on(cluster.snapshots.claim(Secret::PUBLIC)).unwrap();
+    for partition in 0..200 {
+        cluster.write(partition, vec![kind::ENTITY, 1], Some(vec![1; 30]));
+        cluster.write(partition, vec![kind::REPLY, 1, 1], Some(vec![1]));
+    }
+    cluster.checkpoint();
+    let store = &cluster.store.objects;
+    for (name, bytes) in objects(store).iter().filter(|it| it.0.starts_with('v')) {
+        block_on(store.put(name, vec![0; bytes.len()].into())).unwrap();
+    }
+    let place = Arc::<MemoryStore>::default();
+    let backups = Backups::new(place, Arc::new(InlineSpawner), Tuning::DEFAULT);
+    let (flaws, last) = (Flaws { accepts_loss: true, ..Flaws::default() }, newest(&cluster));
+    let point = RestorePoint::new(last, 0, Default::default());
+    *cluster.store.traffic.lock() = Default::default();
+    let taking = backups.take_accepting(flaws, Trust::Nothing, &cluster.snapshots, last, point, 1);
+    assert_eq!(block_on(taking).unwrap().0.lost_objects().len(), 1);
+    let traffic = *cluster.store.traffic.lock();
+    assert!(traffic.gets < 100 && traffic.read < 20 * cluster.stored_bytes(), "{traffic:?}");
+}
