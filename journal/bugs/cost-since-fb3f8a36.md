@@ -54,3 +54,21 @@ Commit a4121090 ran in the same way. Every run passed its check. The host was bu
 | | p99, ms | 223, 188, 184 | 242, 187, 707 |
 
 The store is two thirds larger, as expected of [mirrors](L33.md). Python's peak is now 27% lower. We did not trace that, or its two high p99s. The likeliest cause is the recording of each run for [K11](K11.md).
+
+### Where Python's cost comes from
+
+Valgrind counted the instructions for a deposit, a listing and a purchase in the test kit, which runs each twice. That is `python/benches/purchase.py`, once as it is and once with modules watched as in a worker.
+
+| build | thousand instructions | with modules watched |
+|---|---:|---:|
+| release, fb3f8a36 | 446 | |
+| release, 76318a91 | 509 | 578 |
+| debug, `python/` before 7aeabdf0 | 582 | 660 |
+| with 7aeabdf0, which records each run | 604 | 684 |
+| with e37bf96b, which watches more | 604 | 688 |
+| with 833f6286, which searches for hidden aborts | 610 | 694 |
+
+So the largest single cost is comparing the modules after each function, at 13%, and that is older. The three later fixes add 5% together, of which the recording is 3.6%. We found no work that is done for nothing.
+
+On a busy machine, two workers also ran `all-buy` at 10,000 a second for 12 s, with its set-up. Their engines' threads took 12.1 and 12.2 s under fb3f8a36, and 13.7 s twice under 76318a91.
+That is 13% more in all, so the CPU time of functions does not explain a peak that is 27% lower. We did not measure the peak again. The mirrors' uploads compete for the same cores there, and were not tested.
