@@ -13,11 +13,11 @@
 3. *Mirror the segments that have a note.* A segment has all of a partition's large values, so those would be stored twice too. Fetches, mending and backups also assume that no mirror has any.
 4. *Compute the note again from the fields, and check it against its stored hash.* That changes no result and no format.
 
-**Fix.** When the store cannot give a note, the worker computes it from the entity's fields, in each order that its entries may have (`lost_note.rs`). It uses only one that has the stored hash. Exports no longer read long notes.
+**Fix.** When the store cannot give a note, the worker computes it from the entity's fields, in each order that its entries may have, and also without those that a build has yet to add (`lost_note.rs`). It uses only one that has the stored hash. Exports no longer read long notes.
 
 **Test.** `an_entity_whose_index_note_is_lost_can_be_exported_changed_and_deleted` runs real processes. Before the fix, its first change got `retry`.
 
 **Cost.** The note is stored again only when an indexed field changes. Until then it is computed after each failed fetch, and backups report it as lost.
 
-**Still open.** A note cannot be computed if an indexed field is itself a large value that is lost or not in memory, or needs a conversion. The same holds while an index is being built or dropped, and may hold with over six indexes.
+**Still open.** A note cannot be computed if an indexed field is itself a large value that is lost or not in memory, or needs a conversion. The same holds if it has an entry of a dropped or changed index, and may hold with over six indexes.
 Only putting the object back, or restoring a backup, then ends it. `an_entity_whose_indexed_value_is_lost_can_be_deleted` is expected to fail.

@@ -19,3 +19,11 @@
 | `--keep-for` removes nothing while the time stands still. | True, and meant: no backup's age is known then. See [L44](L44.md). |
 | The objects of write tests stay, and count towards `--store-limit`. | True by reading. They do take that room, and their names are few. Not run. |
 | A long backup's lease holds back trims of the control log, and may fill a small disk. | Not tried. |
+
+## Three later leads
+
+**A long backup's lease holds back trims.** It does not. The control log is kept only from a pin's newest record, which is repeated. With an export stuck for over two minutes and 700 MB written, the log's folder shrank twice, and stayed under 530 MiB. Without the export it reached 526 MiB too.
+
+**Clean-up skips a pinned checkpoint that one endpoint denies.** By reading, that takes a denial that [its listing repeats](K45.md). It costs only the command's checkpoint, so the command [starts over](B56.md) or fails.
+
+**`rewriting_never_leaves_the_bundled_ceph_full` could fail on a busy machine.** With a load average of 85 and eight shared cores, it committed 5,578 profiles of the 2,400 that it needs, with at most 4.9 s of the allowed 30 between checkpoints. It was left as it is.

@@ -13,8 +13,8 @@ use crate::model::key::EntityKey;
 use crate::model::row::{Row, Value};
 use crate::run::Catalog;
 
-/// A note has its entries in the order in which they last moved. This many are all the orders of six.
-const MAX_ORDERS: usize = 720;
+/// It is enough for six indexes.
+const MAX_ARRANGEMENTS: usize = 2000;
 
 /// The notes that this entity is likely to have.
 pub(crate) fn likely_notes(
@@ -25,11 +25,18 @@ pub(crate) fn likely_notes(
     let mut indexes = Index::all_of(application);
     indexes.retain(|it| Catalog::tag(&it.stored_entity) == key.tag());
     let entries = Vec::from_iter(indexes.iter().filter_map(|it| entry(it, key.name(), row)));
-    let count = entries.len();
-    entries.into_iter().permutations(count).take(MAX_ORDERS).map(|entries| {
+    arrangements(entries).map(|entries| {
         let noted = Noted { has_field: true, entries, conversions: Vec::new() };
         postcard::to_stdvec(&noted).expect("a vector takes any write")
     })
+}
+
+/// A note has its entries in the order in which they last moved, and lacks those that a build has yet to add.
+fn arrangements<T: Clone>(entries: Vec<T>) -> impl Iterator<Item = Vec<T>> {
+    let counts = (1..=entries.len()).rev();
+    counts
+        .flat_map(move |count| entries.clone().into_iter().permutations(count))
+        .take(MAX_ARRANGEMENTS)
 }
 
 /// It runs none of the application's code, and so converts no value.
@@ -51,4 +58,15 @@ fn entry(index: &Index, key: &str, row: &Row) -> Option<NotedEntry> {
     let shard = index.shard(&encoded[..first_end.unwrap_or(0)], &encoded, key);
     let entry = NotedEntry { index: index.id, shard, values: encoded.into() };
     (!(index.is_unique && is_blank)).then_some(entry)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_is_found_in_any_order_and_without_the_entries_of_new_indexes() {
+        let all = Vec::from_iter(arrangements(Vec::from_iter(0..6)));
+        assert!([vec![5, 4, 3, 2, 1, 0], vec![4, 1], vec![5]].iter().all(|it| all.contains(it)));
+    }
 }
