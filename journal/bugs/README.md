@@ -371,6 +371,10 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W107](W107.md) | The second of two records with one ID could win | fixed |
 | [W108](W108.md) | A purge missed the action that an `undo` had started | fixed |
 | [W123](W123.md) | A purge missed the action that followed an `undo`'s action | fixed |
+| [W124](W124.md) | A negative amount still wrapped beside bits | fixed |
+| [W125](W125.md) | A flattened `IndexMap` arrived sorted beside a `HashMap` with its keys | fixed |
+| [B61](B61.md) | `as _` on a borrow did not compile in a `#[functions]` block | fixed |
+| [B62](B62.md) | Casts of bits that the changelog exempts aborted | fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
 | [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
 | [W117](W117.md) | `import` ran a renumbered row twice if its ID was also its key | fixed |

@@ -16,4 +16,4 @@
 and refuses the call if the map takes the order of the text 50 times in a row. A `HashMap` usually fails that at the first try.
 The test is `a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_change`. The first case and a flattened one are refused on real processes.
 
-A flattened map with a fixed hasher is refused too if its few keys all collide, since it then keeps their order as well.
+A review found [two mistakes](W125.md) in that.

@@ -12,9 +12,9 @@
 
 **Fix.** The macro's case had been fixed with the parsing of arguments. The others, and more of their kind, came from exemptions that spread by default. Now each holds only where it is shown to.
 
-- A bitwise operator or a wrapping method exempts the casts that are its own operands, also through `+`, `-`, `*`, shifts, rotations and `from`. Another call, an index or a closure ends that.
+- A bitwise operator or a wrapping method exempts the casts that are its own operands, also through `*`, shifts, rotations and `from`. Another call, an index or a closure ends that.
 - An operand is bits only if it is on every path. After a branch, a loop or a closure, a variable may hold what it held before or anything that it was given there. So no order of `break`, `?` and `return` matters.
-- If only some paths give bits, a negative operand is checked. No random number is negative. A field and what was lent with `&mut` are treated so too, since other code may have changed them.
+- If only some paths give bits, a negative operand is checked. No random number is negative. What was lent to other code is treated so too.
 
 | option for an operand that is bits on only some paths | |
 |---|---|
@@ -23,7 +23,7 @@
 | Carry a flag beside each variable at run time | Not built. It is exact, but closures would have to capture the flags, which changes what compiles |
 | **Check it if it is negative** | Built |
 
-**Test.** `bits_on_another_path_do_not_turn_off_the_check_of_a_cast` in `crates/epochwright/tests/silent_changes.rs` has 19 casts, of which 17 were seen to wrap. `a_hash_may_be_built_in_a_loop_and_from_negative_numbers` guards the other side.
+**Test.** `bits_on_another_path_do_not_turn_off_the_check_of_a_cast` in `crates/epochwright/tests/silent_changes.rs` got 19 casts, of which 17 were seen to wrap. A review then found [more](W124.md), and [some that wrongly aborted](B62.md). `a_hash_may_be_built_in_a_loop_and_from_negative_numbers` guards the other side.
 The scripts of the review and of W104 pass on real processes.
 
 **Cost.** A negative number must be masked in `hash ^ mix(n as u64)`, and in a loop that takes its bytes.

@@ -1,7 +1,8 @@
 //! A value as serde sees it, which says more than its stored form: `Some(None)` differs from `None`, a
 //! variant from a string, and a struct from a map.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use serde::de::value::Error as Failed;
 use serde::ser::{self, Serialize, Serializer};
@@ -91,19 +92,42 @@ pub fn ordered_keys(value: &(impl Serialize + ?Sized)) -> Vec<String> {
     all
 }
 
-/// The keys of each map in it that is flattened, in their order and quoted as in JSON. Serde hides the type of such a map.
-pub fn flattened_keys(value: &(impl Serialize + ?Sized)) -> BTreeSet<Vec<String>> {
-    let (mut all, mut open, mut follows) = (BTreeSet::new(), Vec::<Vec<String>>::new(), false);
+/// The keys of each map in it that is flattened, in their order and quoted as in JSON. Serde hides the type of
+/// such a map, so it is known by its path, which has an index or the hash of a key for each level.
+pub fn flattened_keys(value: &(impl Serialize + ?Sized)) -> BTreeMap<Vec<u64>, Vec<String>> {
+    #[derive(Default)]
+    struct Level {
+        is_map: bool,
+        parts: u64,
+        step: u64,
+        keys: Vec<String>,
+    }
+    let (mut all, mut open, mut is_flattened) = (BTreeMap::new(), Vec::<Level>::new(), false);
     let take = |token: Token| match token {
-        Token::Member(FLATTENED_KEY) => follows = true,
-        Token::Wrapper(_) => {}
-        Token::Text(key) | Token::Begin(Compound::Variant(key)) if std::mem::take(&mut follows) => {
-            open.last_mut().into_iter().for_each(|keys| keys.extend(serde_json::to_string(key)));
-            open.extend(matches!(token, Token::Begin(_)).then(Vec::new));
+        Token::Member(FLATTENED_KEY) => is_flattened = true,
+        Token::Member(_) | Token::Skipped(_) | Token::Wrapper(_) => {}
+        Token::End => {
+            let keys = open.pop().map(|it| it.keys).filter(|keys| keys.len() > 1);
+            all.extend(keys.map(|keys| (open.iter().map(|it| it.step).collect(), keys)));
         }
-        Token::Begin(_) => open.push(Vec::new()),
-        Token::End => all.extend(open.pop().filter(|keys| keys.len() > 1)),
-        _ => follows = false,
+        _ => {
+            if let Some(level) = open.last_mut() {
+                level.parts += 1;
+                if !level.is_map {
+                    level.step = level.parts;
+                } else if level.parts % 2 == 1 {
+                    level.step = BuildHasherDefault::<DefaultHasher>::default().hash_one(&token);
+                }
+                if std::mem::take(&mut is_flattened)
+                    && let Token::Text(key) | Token::Begin(Compound::Variant(key)) = token
+                {
+                    level.keys.extend(serde_json::to_string(key));
+                }
+            }
+            if let Token::Begin(compound) = token {
+                open.push(Level { is_map: matches!(compound, Compound::Map), ..Level::default() });
+            }
+        }
     };
     value.serialize(&mut Tokens(take, Mode::OrderedKeys)).ok();
     all

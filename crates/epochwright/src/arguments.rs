@@ -5,6 +5,7 @@
 //! and compared, as a field is when it is [stored](crate::stored).
 
 use std::borrow::Borrow;
+use std::collections::BTreeMap;
 
 use epochwright_api::canonical::Canonicalizer;
 use epochwright_api::tokens::{flattened_keys, ordered_keys};
@@ -60,14 +61,12 @@ fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T
     is_same: fn(&T, &T) -> bool,
     json: &[u8],
 ) -> bool {
-    /// A hash map shows the orders of an ordered map so many times with a chance of under 1 in 10^15.
-    const READS: usize = 50;
     #[derive(Deserialize)]
     struct Object<Read> {
         it: Read,
     }
     let (ordered, mut flattened) = (ordered_keys(value), flattened_keys(value));
-    flattened.retain(|keys| !keys.is_sorted());
+    flattened.retain(|_, keys| !keys.is_sorted());
     if !proof.has_ordered_maps && ordered.is_empty() && flattened.is_empty() {
         return false;
     }
@@ -81,17 +80,40 @@ fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T
         && !is_same(value, got.borrow())
         && digest_of_order(value) != digest_of_order(got.borrow())
         || ordered != ordered_keys(got.borrow())
-        // A flattened map has no type to go by. It is ordered if it always takes the order of the text.
-        || !flattened.is_empty() && (0..READS).all(|_| {
-            let keys = |text| read(text).map(|it| flattened_keys(it.borrow())).unwrap_or_default();
-            let (as_sent, as_sorted) = (keys(&object), keys(&canonical));
-            flattened.retain(|keys| {
-                let mut sorted = keys.clone();
-                sorted.sort_unstable();
-                as_sent.contains(keys) && !as_sorted.contains(keys) && as_sorted.contains(&sorted)
-            });
-            !flattened.is_empty()
+        || has_ordered_one(flattened, &object, &canonical, |text| {
+            read(text).map(|it| flattened_keys(it.borrow())).unwrap_or_default()
         })
+}
+
+type Flattened = BTreeMap<Vec<u64>, Vec<String>>;
+
+/// A flattened map has no type to go by. It is ordered if it always takes the order of the text that it is read from.
+fn has_ordered_one(
+    mut maps: Flattened,
+    as_sent: &str,
+    as_sorted: &str,
+    read: impl Fn(&str) -> Flattened,
+) -> bool {
+    /// A hash map passes so many tries with a chance of under 1 in 10^9.
+    const TRIES: usize = 50;
+    for _ in 0..TRIES {
+        if maps.is_empty() {
+            return false;
+        }
+        let (sent, sorted) = (read(as_sent), read(as_sorted));
+        maps.retain(|path, keys| {
+            sent.get(path) == Some(keys) && sorted.get(path).is_some_and(|it| it.is_sorted())
+        });
+    }
+    // With a fixed hasher, so does a map whose keys collide. That ends if one of them gets another name.
+    maps.iter().any(|(path, keys)| {
+        (0..TRIES).all(|n| {
+            let renamed = format!("{}{n}\"", &keys[0][..keys[0].len() - 1]);
+            let text = as_sent.replace(&format!("{}:", keys[0]), &format!("{renamed}:"));
+            let is_first = |it: &Vec<String>| it.iter().skip(1).all(|key| *key != renamed);
+            keys.contains(&renamed) || read(&text).get(path).is_none_or(is_first)
+        })
+    })
 }
 
 /// Writes the arguments of a typed reference's call.

@@ -185,6 +185,7 @@ fn a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_cha
         fans: Map,
     }
     type Queue = Flat<IndexMap<String, u8>>;
+    type Fixed = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
     type Crowd = Flat<HashMap<String, u8>>;
 
     #[entity]
@@ -199,6 +200,10 @@ fn a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_cha
         pub fn count(&self, sorted: Flat<BTreeMap<std::cmp::Reverse<String>, u8>>) -> usize {
             sorted.fans.len()
         }
+
+        pub fn count_fixed(&self, fixed: Flat<HashMap<String, u8, Fixed>>) -> usize {
+            fixed.fans.len()
+        }
     }
 
     fn flat<K: Clone, Map: FromIterator<(K, u8)>>(fans: [K; 2]) -> Flat<Map> {
@@ -206,12 +211,15 @@ fn a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_cha
     }
     let kit = Kit::new(application!(Show));
     let first = |fans: [&str; 2], crowds| {
-        let crowds = (0..crowds % 4).map(|_| flat(["bo", "cy"].map(String::from))).collect();
+        let crowds = (0..crowds % 4).map(|_| flat(["zed", "amy"].map(String::from))).collect();
         let send = || kit.entity::<Show>("a").first((flat(fans.map(String::from)), crowds));
         std::panic::catch_unwind(std::panic::AssertUnwindSafe(send)).ok()?.ok()?
     };
     (0..200).for_each(|crowds| assert_eq!(first(["amy", "zed"], crowds).unwrap(), "amy"));
-    (0..4).for_each(|crowds| assert_eq!(first(["zed", "amy"], crowds), None));
+    (0..8).for_each(|crowds| assert_eq!(first(["zed", "amy"], crowds), None));
     let reversed = flat(["amy", "zed"].map(|it| std::cmp::Reverse(it.to_owned())));
     assert_eq!(kit.entity::<Show>("a").count(reversed), Ok(2));
+    for fans in (0..100).map(|n| [format!("zed{n}"), format!("amy{n}")]) {
+        assert_eq!(kit.entity::<Show>("a").count_fixed(flat(fans)), Ok(2));
+    }
 }

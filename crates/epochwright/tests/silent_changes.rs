@@ -240,6 +240,32 @@ impl Till {
             }
             16 => self.total = seats.iter().fold(amount, |all, it| all ^ *it as i64) as u64,
             17 => self.total = *BTreeMap::from([(0, amount)]).entry(0).or_insert(drawn) as u64,
+            18 => self.total = (if amount < 0 { -5 } else { amount >> 1 }) as u64,
+            19 => {
+                let round = [amount].map(|it| {
+                    if it < 100 {
+                        return it;
+                    }
+                    it & !7
+                });
+                self.total = round[0] as u64;
+            }
+            20 => {
+                due = 'pick: {
+                    if amount != 0 {
+                        break 'pick amount;
+                    }
+                    drawn
+                };
+                self.total = due as u64;
+            }
+            21 => {
+                let _note = format!("{due} KiB", due = (due >> 10) as i32);
+                self.total = due as u64;
+            }
+            22 => self.total = (((drawn & 63) + 100) / amount) as u64,
+            23 if amount < 0 => self.total = -(drawn & 63 | 1) as u64,
+            24 => self.total = (amount as u64 + 3) & !3,
             _ => {
                 if amount == 0 {
                     due = drawn;
@@ -252,6 +278,50 @@ impl Till {
 
     fn settle(&mut self, balance: i64) {
         self.balance = balance;
+    }
+
+    pub fn fold_up(&mut self, way: u8, number: i64) -> u32 {
+        let (fxhash, hash64) = (unsigned, unsigned);
+        let (hash_value, mixed) = (unsigned(number), number.wrapping_mul(31));
+        match way {
+            0 => hash_value as u32,
+            1 => fxhash(number) as u32 / 2 + hash64(number) as u32 / 2,
+            2 => {
+                self.balance = mixed;
+                self.balance as u32
+            }
+            3 => {
+                let late;
+                if number % 3 == 0 {
+                    self.total = 0;
+                    late = number ^ 0x55;
+                } else {
+                    late = mixed;
+                }
+                late as u32
+            }
+            4 => {
+                let chosen = match number {
+                    0 => return 0,
+                    1 => unreachable!(),
+                    _ => mixed,
+                };
+                chosen as u32
+            }
+            _ => match self.random() | 1 << 40 {
+                0 => 1,
+                roll => roll as u32,
+            },
+        }
+    }
+
+    pub fn coerce(&self, names: Vec<String>) -> usize {
+        type Rule = fn(&str) -> usize;
+        let mut all: Vec<&dyn std::fmt::Display> = names.iter().map(|it| it as _).collect();
+        all.push(&names[0] as _);
+        let back = Box::new(names.iter().rev());
+        let back: Box<dyn Iterator<Item = &String>> = back as _;
+        ((|it| it.len()) as Rule)(&all[1].to_string()) + back.count()
     }
 
     pub fn pay_or_draw(&mut self, cents: Option<u64>) -> u32 {
@@ -425,13 +495,26 @@ fn bits_nearby_do_not_turn_off_the_check_of_a_cast() {
 fn bits_on_another_path_do_not_turn_off_the_check_of_a_cast() {
     let kit = Kit::new(application!(Till));
     let add = |way, amount| kit.entity::<Till>("a").add_on_a_path(way, amount).is_ok();
-    assert_eq!(Vec::from_iter((0..19).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
+    assert_eq!(Vec::from_iter((0..26).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
 }
 
 #[test]
 fn a_hash_may_be_built_in_a_loop_and_from_negative_numbers() {
     let mixed = Kit::new(application!(Till)).entity::<Till>("a").mix("abc".into(), 0, -1).unwrap();
     assert_eq!((mixed[0].cast_signed(), mixed[3]), (-96354, u32::MAX));
+}
+
+#[test]
+fn negative_bits_and_hashes_of_other_names_may_be_cut_off() {
+    let kit = Kit::new(application!(Till));
+    let aborts = |way: &u8| kit.entity::<Till>("a").fold_up(*way, -5).is_err();
+    assert_eq!(Vec::from_iter((0..6).filter(aborts)), [0u8; 0]);
+}
+
+#[test]
+fn a_cast_of_a_borrow_or_a_closure_compiles() {
+    let kit = Kit::new(application!(Till));
+    assert_eq!(kit.entity::<Till>("a").coerce(vec!["amy".into()]), Ok(4));
 }
 
 /// A known issue: see journal/bugs/W113.md.

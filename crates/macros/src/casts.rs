@@ -12,6 +12,8 @@ use quote::ToTokens;
 use syn::visit_mut::{self, VisitMut};
 use syn::{BinOp, Expr, ExprCast, Pat, Type};
 
+use crate::value::mentions;
+
 /// The macros that do not evaluate their arguments.
 const QUOTING: [&str; 3] = ["stringify", "quote", "parse_quote"];
 /// A function gives bits if it has one of these names, if its name begins with one of the next, or if it has
@@ -31,7 +33,7 @@ pub(crate) fn check(body: &mut syn::Block) {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Content {
-    /// No call can choose it. A hash often starts as one.
+    /// A constant without a minus, as a hash often starts from, or no value at all.
     Constant,
     Number,
     Bits,
@@ -72,7 +74,7 @@ enum Place {
 
 impl Known {
     fn place(&self, expression: &Expr) -> Place {
-        let name = expression.to_token_stream().to_string();
+        let name = text(expression);
         self.names.iter().rposition(|it| it.0 == name).map_or(Place::Other(name), Place::Variable)
     }
 
@@ -109,10 +111,19 @@ impl Casts {
         use Content::*;
         let bits_if = |has_them| if has_them { Bits } else { Number };
         match expression {
-            _ if is_constant(expression) => Constant,
+            _ if is_constant(expression) => {
+                if text(expression).contains('-') {
+                    Number
+                } else {
+                    Constant
+                }
+            }
+            _ if diverges(expression) => Constant,
             _ if is_condition(expression) => Number,
             Expr::Binary(it) => self.result(&it.left, it.op, &it.right),
             Expr::MethodCall(it) => self.returned(it),
+            // A `break` may give it another value.
+            Expr::Block(it) if it.label.is_some() => self.end_of(&it.block).or(Number),
             Expr::Block(it) => self.end_of(&it.block),
             Expr::If(it) => {
                 let mut then = self.inside([]);
@@ -121,7 +132,11 @@ impl Casts {
                 then.end_of(&it.then_branch).or(other)
             }
             Expr::Match(it) => {
-                let arms = it.arms.iter().map(|it| self.inside([&it.pat]).content(&it.body));
+                let arms = it.arms.iter().map(|arm| {
+                    let mut inside = self.inside([&arm.pat]);
+                    inside.known.names.extend(self.parts(&arm.pat, &it.expr));
+                    inside.content(&arm.body)
+                });
                 arms.fold(Constant, Content::or)
             }
             // Its elements can change without an assignment to it.
@@ -133,12 +148,13 @@ impl Casts {
                 matches!(&*it.func, Expr::Path(it) if it.path.segments.iter().any(|it| is_source(&it.ident))),
             ),
             Expr::Path(_) | Expr::Field(_) => {
-                let name = expression.to_token_stream().to_string();
-                match name.rsplit([' ', '_', '.']).next() {
-                    Some(word) if SOURCE_WORDS.contains(&word) => Bits,
-                    _ if matches!(expression, Expr::Path(_)) => self.known.get(expression),
-                    // Any method may have changed a field.
-                    _ => self.known.get(expression).or(Number),
+                let name = text(expression);
+                let mut words = name.rsplit([':', '.']).take(1).flat_map(|it| it.rsplit('_'));
+                match (words.position(is_source_word), self.known.get(expression)) {
+                    (Some(0), _) => Bits,
+                    // It may be `hash_value`, or `random_bonus`.
+                    (Some(_), known) => known.or(Bits),
+                    (None, known) => known,
                 }
             }
             Expr::Cast(it) if matches!(*it.ty, Type::Ptr(_)) => Bits,
@@ -149,6 +165,7 @@ impl Casts {
             Expr::Reference(it) => self.passed_on(&it.expr),
             Expr::Try(it) => self.passed_on(&it.expr),
             Expr::Unary(it) => match self.passed_on(&it.expr) {
+                _ if matches!(it.op, syn::UnOp::Neg(_)) => Number,
                 Bits => Bits,
                 _ if matches!(it.op, syn::UnOp::Not(_)) => Inverted,
                 other => other,
@@ -174,7 +191,9 @@ impl Casts {
         let keeps = KEEPING.split(' ').any(|word| name.split('_').next() == Some(word));
         let results = call.args.iter().filter_map(|argument| match argument {
             Expr::Closure(it) => {
-                has(&MAPPINGS).then(|| self.inside(&it.inputs).passed_on(&it.body))
+                let early =
+                    if mentions(it, "return") { Content::Number } else { Content::Constant };
+                has(&MAPPINGS).then(|| self.inside(&it.inputs).passed_on(&it.body).or(early))
             }
             default => has(&["or", "fold"]).then(|| self.content(default)),
         });
@@ -186,18 +205,21 @@ impl Casts {
     fn result(&self, left: &Expr, operator: BinOp, right: &Expr) -> Content {
         use BinOp::*;
         let operand = |it| match self.content(it) {
+            _ if is_constant(it) && !text(it).starts_with('-') => Content::Constant,
             Content::Inverted => Content::Bits,
-            Content::Constant if !is_constant(it) => Content::Number,
+            Content::Constant => Content::Number,
             other => other,
         };
         let content = match operator {
             Shr(_) | BitXor(_) | BitAnd(_) | BitOr(_) => Content::Bits,
             ShrAssign(_) | BitXorAssign(_) | BitAndAssign(_) | BitOrAssign(_) => Content::Bits,
-            Shl(_) | ShlAssign(_) | Div(_) | DivAssign(_) => operand(left),
-            Add(_) | AddAssign(_) | Mul(_) | MulAssign(_) => match [left, right].map(operand) {
-                [Content::Number, _] | [_, Content::Number] => Content::Number,
-                [left, right] => left.or(right),
-            },
+            Shl(_) | ShlAssign(_) => operand(left),
+            Add(_) | AddAssign(_) | Mul(_) | MulAssign(_) | Div(_) | DivAssign(_) => {
+                match [left, right].map(operand) {
+                    [Content::Number, _] | [_, Content::Number] => Content::Number,
+                    [left, right] => left.or(right),
+                }
+            }
             _ => Content::Number,
         };
         if content.has_bits() { content } else { Content::Number }
@@ -211,7 +233,7 @@ impl Casts {
     }
 
     fn end_of(&self, block: &syn::Block) -> Content {
-        let Some((syn::Stmt::Expr(last, None), before)) = block.stmts.split_last() else {
+        let Some((syn::Stmt::Expr(last, _), before)) = block.stmts.split_last() else {
             return Content::Number;
         };
         let mut inside = self.inside([]);
@@ -227,9 +249,19 @@ impl Casts {
             }
             _ => {
                 let place = self.known.place(target);
+                self.lend(target);
                 self.known.change(place.clone(), |_| content);
                 self.given.push((place, content));
             }
+        }
+    }
+
+    /// Other code gets it, and may change its fields.
+    fn lend(&mut self, owner: &Expr) {
+        let prefix = format!("{}.", text(owner));
+        for (name, content) in self.known.others.iter_mut().filter(|it| it.0.starts_with(&prefix)) {
+            *content = content.or(Content::Number);
+            self.given.push((Place::Other(name.clone()), *content));
         }
     }
 
@@ -265,7 +297,7 @@ impl Casts {
     fn visit_mixed(&mut self, operand: &mut Expr) {
         use BinOp::*;
         match operand {
-            Expr::Binary(it) if matches!(it.op, Add(_) | Sub(_) | Mul(_) | Shl(_) | Shr(_)) => {
+            Expr::Binary(it) if matches!(it.op, Mul(_) | Shl(_) | Shr(_)) => {
                 self.visit_mixed(&mut it.left);
                 self.visit_mixed(&mut it.right);
             }
@@ -273,7 +305,7 @@ impl Casts {
                 self.visit_mixed(&mut it.receiver);
                 it.args.iter_mut().for_each(|it| self.visit_expr_mut(it));
             }
-            Expr::Call(it) if it.func.to_token_stream().to_string().ends_with(":: from") => {
+            Expr::Call(it) if text(&it.func).ends_with("::from") => {
                 it.args.iter_mut().for_each(|it| self.visit_mixed(it));
             }
             Expr::Cast(it) => self.visit_mixed(&mut it.expr),
@@ -304,11 +336,39 @@ impl Casts {
     }
 }
 
+fn text(expression: &Expr) -> String {
+    expression.to_token_stream().to_string().replace(char::is_whitespace, "")
+}
+
 fn is_source(name: &Ident) -> bool {
     let name = name.to_string();
     SOURCES.contains(&&*name)
         || SOURCE_PREFIXES.iter().any(|it| name.starts_with(it))
-        || name.split('_').any(|word| SOURCE_WORDS.contains(&word))
+        || name.split('_').any(is_source_word)
+}
+
+/// Also `fxhash` and `hash64`, but not `hashtag`.
+fn is_source_word(word: &str) -> bool {
+    SOURCE_WORDS.iter().any(|it| word.trim_end_matches(char::is_numeric).ends_with(it))
+}
+
+fn diverges(expression: &Expr) -> bool {
+    match expression {
+        Expr::Macro(it) => ["panic", "unreachable"].iter().any(|name| it.mac.path.is_ident(name)),
+        other => matches!(other, Expr::Break(_) | Expr::Continue(_) | Expr::Return(_)),
+    }
+}
+
+/// Whether it is plainly no number. Its type may then depend on the cast's, which a check would hide.
+fn is_coerced(operand: &Expr) -> bool {
+    match operand {
+        Expr::Call(it) => {
+            mentions(&it.func, "new")
+                && ["Box", "Rc", "Arc"].iter().any(|name| mentions(&it.func, name))
+        }
+        Expr::Paren(it) => is_coerced(&it.expr),
+        other => matches!(other, Expr::Closure(_) | Expr::Reference(_)),
+    }
 }
 
 /// Whether it is a comparison, or joins one to something else.
@@ -366,6 +426,7 @@ fn may_be_integer(ty: &Type) -> bool {
 impl VisitMut for Casts {
     fn visit_expr_mut(&mut self, expression: &mut Expr) {
         let check = match &*expression {
+            Expr::Cast(it) if is_coerced(&it.expr) => None,
             Expr::Cast(it) if self.rewrites && may_be_integer(&it.ty) && !is_constant(&it.expr) => {
                 match self.content(&it.expr) {
                     Content::Constant | Content::Number => Some("checked_cast"),
@@ -437,6 +498,9 @@ impl VisitMut for Casts {
                 (other, _) => self.visit_expr_mut(other),
             }
         }
+        if matches!(*call.receiver, Expr::Path(_) | Expr::Field(_)) && !is_source(&call.method) {
+            self.lend(&call.receiver);
+        }
     }
 
     fn visit_expr_for_loop_mut(&mut self, each: &mut syn::ExprForLoop) {
@@ -463,7 +527,11 @@ impl VisitMut for Casts {
     }
 
     fn visit_local_mut(&mut self, local: &mut syn::Local) {
-        let Some(init) = &mut local.init else { return self.visit_pat_mut(&mut local.pat) };
+        let Some(init) = &mut local.init else {
+            let first = self.known.names.len();
+            self.visit_pat_mut(&mut local.pat);
+            return self.known.names[first..].iter_mut().for_each(|it| it.1 = Content::Constant);
+        };
         let parts = self.parts(&local.pat, &init.expr);
         self.visit_expr_mut(&mut init.expr);
         init.diverge.iter_mut().for_each(|(_, it)| self.branch(|casts| casts.visit_expr_mut(it)));
@@ -481,13 +549,21 @@ impl VisitMut for Casts {
         self.known.names.truncate(outer);
     }
 
-    fn visit_arm_mut(&mut self, arm: &mut syn::Arm) {
-        self.branch(|casts| visit_mut::visit_arm_mut(casts, arm));
+    fn visit_expr_match_mut(&mut self, choice: &mut syn::ExprMatch) {
+        let parts = Vec::from_iter(choice.arms.iter().map(|it| self.parts(&it.pat, &choice.expr)));
+        self.visit_expr_mut(&mut choice.expr);
+        for (arm, parts) in choice.arms.iter_mut().zip(parts) {
+            self.branch(|casts| {
+                casts.bind(&mut arm.pat, parts);
+                arm.guard.iter_mut().for_each(|(_, it)| casts.visit_expr_mut(it));
+                casts.visit_expr_mut(&mut arm.body);
+            });
+        }
     }
 
     fn visit_macro_mut(&mut self, call: &mut syn::Macro) {
         let name = &call.path.segments.last().expect("a macro has a name").ident;
-        if crate::value::mentions(&call.tokens, "as") && !QUOTING.iter().any(|it| name == it) {
+        if mentions(&call.tokens, "as") && !QUOTING.iter().any(|it| name == it) {
             crate::macro_arguments::visit(call, self);
         }
     }

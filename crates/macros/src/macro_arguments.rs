@@ -2,10 +2,10 @@
 
 use proc_macro2::{Group, TokenStream, TokenTree};
 use quote::ToTokens;
-use syn::Token;
 use syn::parse::discouraged::Speculative;
 use syn::parse::{ParseStream, Parser};
 use syn::visit_mut::VisitMut;
+use syn::{Expr, Token};
 
 pub(crate) fn visit(call: &mut syn::Macro, visitor: &mut dyn VisitMut) {
     call.tokens = rewrite(call.tokens.clone(), visitor);
@@ -22,11 +22,17 @@ fn scan(input: ParseStream, visitor: &mut dyn VisitMut) -> syn::Result<TokenStre
     while !input.is_empty() {
         let ahead = input.fork();
         if std::mem::take(&mut may_begin)
-            && let Ok(mut expression) = ahead.parse()
+            && let Ok(mut expression) = ahead.parse::<Expr>()
             && is_at_separator(&ahead)
         {
             input.advance_to(&ahead);
-            visitor.visit_expr_mut(&mut expression);
+            match &mut expression {
+                // It names an argument, as in `format!`.
+                Expr::Assign(it) if matches!(*it.left, Expr::Path(_)) => {
+                    visitor.visit_expr_mut(&mut it.right);
+                }
+                other => visitor.visit_expr_mut(other),
+            }
             expression.to_tokens(&mut all);
         } else if input.peek(Token![::]) {
             input.parse::<Token![::]>()?.to_tokens(&mut all);
