@@ -8,6 +8,7 @@ use std::process::Command;
 use epochwright_infra::{Lease, spoil_parity};
 use serde_json::json;
 
+use crate::damage::limit_files;
 use crate::rig::{Rig, Started, eventually, line, signal};
 
 fn copy(from: &Path, to: &Path) {
@@ -214,6 +215,32 @@ fn damage_that_nobody_reads_is_repaired_or_saved_again() {
         assert_eq!(rig.client.insist(&lines("first")), replies);
         assert!(rig.client.insist(&lines("second")).iter().all(|reply| reply["result"] == 2));
     }
+}
+
+#[test]
+fn a_loss_stops_calls_for_as_long_as_it_cannot_be_saved_again() {
+    let rig = Rig::start(1);
+    let lines = (0..4000).map(|it| line(&format!("old-{it}"), &it.to_string(), "add", json!({})));
+    rig.client.insist(&Vec::from_iter(lines));
+    rig.await_checkpoint();
+    // The worker's log and its usual checkpoints still fit, but its whole state does not.
+    let worker = rig.process("worker-0").pid;
+    limit_files(worker, "32768");
+    eventually("a complaint", || {
+        for path in objects(&rig) {
+            edit(&path, |bytes| {
+                let end = bytes.windows(8).rposition(|it| it == b"EWPARITY").unwrap_or(bytes.len());
+                bytes[..end].fill(0);
+            });
+        }
+        rig.log("worker-0").contains("no worker could recover").then_some(())
+    });
+    // Each call needs another epoch, and the stop is agreed on within the next two.
+    assert!((0..4).any(|it| is_refused(&rig, &format!("probe-{it}"))), "calls go on");
+    assert!(is_refused(&rig, "refused"));
+
+    limit_files(worker, "unlimited");
+    assert_eq!(rig.client.call("later", "7", "add")["result"], 2);
 }
 
 /// A worker that has loaded its partitions has only the hashes of their replies' IDs.

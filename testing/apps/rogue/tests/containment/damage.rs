@@ -145,7 +145,7 @@ fn a_store_is_never_used_with_another_log() {
     assert!(!ours.path("store/cluster").exists());
 }
 
-fn limit_files(pid: u32, bytes: &str) {
+pub(crate) fn limit_files(pid: u32, bytes: &str) {
     let arguments = [format!("--pid={pid}"), format!("--fsize={bytes}:")];
     assert!(Command::new("prlimit").args(arguments).status().unwrap().success());
 }
