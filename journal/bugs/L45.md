@@ -8,7 +8,7 @@
 
 **Fix.** From the first epoch that differs, no event is dropped, so the new view publishes them all. Since [K18](K18.md), the case as it was found runs no call again. Only an earlier release's epochs are still replayed.
 
-**Test.** The scenario `accepted_divergence_with_events`. We ran the first case again on real processes: the call stayed aborted, the order stayed unpaid, and so no event was due.
+**Test.** The scenario `accepted_divergence_with_events`. We ran the first case again on real processes: the call stayed aborted, so no event was due. After a crash under fb3f8a36 the call did run again, and its new event appeared.
 
 **Cost.** Those epochs' events can appear twice. The two runs' events may share a position and differ.
 
@@ -24,8 +24,9 @@
 We first meant to have such a view repeat the first run's list of unpublished topics. That list lacks the topics of the last epoch.
 We then applied the rule with or without the option. Three seeds of the simulator failed, since ordinary recoveries published events again that a cut had reported. Purges rely on that never happening.
 
-**Test.** `a_second_crash_loses_no_event_whichever_result_the_next_replay_gives` and `nor_does_a_crash_after_a_replay_that_agreed_and_ran_more_calls`. Both failed without the fix. We did not run the second crash on real processes,
-and no test covers a first run that had outputs but no recorded types.
+**Test.** `a_second_crash_loses_no_event_whichever_result_the_next_replay_gives` and `nor_does_a_crash_after_a_replay_that_agreed_and_ran_more_calls`. Both failed without the fix.
+On real processes, a version without a checkpoint crashed under fb3f8a36 between a call's cut and the append of its event. Another version's replay differed, and crashed while its store took no writes. The first version then came back, with the option.
+Without the fix its event was lost, and with it the event appeared. That is one run of each, and the only check of a first run that had outputs but no recorded types.
 
 **Cost.** With the option, and after two crashes in a row with no checkpoint between them, of which the first was under an earlier release, the last epochs' events can appear once more.
 

@@ -297,6 +297,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B59](B59.md) | One lost object made a backup read 2,000 times its size | fixed |
 | [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
+| [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | open |
 
 ## Other broken promises
 

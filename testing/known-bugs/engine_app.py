@@ -1,4 +1,5 @@
-"""The application of the scripts for H15, B5 and B20."""
+"""The application of the scripts for H15, H105, B5 and B20."""
+import hashlib
 from datetime import timedelta
 
 from epochwright import Entity, internal, read_only
@@ -42,3 +43,19 @@ class File(Entity):
 
     def fill(self, size: int) -> None:
         self.a, self.b, self.c, self.d = ((self.key + part).encode().ljust(size) for part in "abcd")
+
+
+class Archive(Entity):
+    noise: bytes = b""
+
+    def fill_later(self, parts: int) -> None:
+        self.after(timedelta(seconds=1)).fill(parts)
+
+    @internal
+    def fill(self, parts: int) -> None:
+        for part in range(parts):
+            Archive(f"{self.key}-{part}").store()
+
+    @internal
+    def store(self) -> None:
+        self.noise = hashlib.shake_128(self.key.encode()).digest(900_000)
