@@ -6,7 +6,7 @@
 
 **Cause.** [The second run](../globals.md#counters) looked for its read only up to the call that the cache had spared, and so got the value from before the callbacks. Its other result counted as a proof.
 
-**Fix.** Another outcome is a proof only if the second run has made all of the first one's requests, in their order. Otherwise the function aborts only if a global has counted on, as in [B54](B54.md).
+**Fix.** Another outcome is a proof only if the second run has made the first one's requests in their order, [as far as it went](W127.md). Otherwise the function aborts only if a global has counted on, as in [B54](B54.md).
 The search for a read also goes past calls that did not come back.
 
 Never to abort without a proof would let every counter beside a cache issue duplicates.

@@ -173,6 +173,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W121](W121.md) | A set-up whose flag had a special name was undone in part | fixed |
 | [B58](B58.md) | A set-up of loguru on first use aborted every later call | fixed |
 | [W122](W122.md) | More ways to catch an `Abort` and commit | partly fixed |
+| [W126](W126.md) | A cache in a `gather` stayed for good | fixed |
+| [W127](W127.md) | A guard in a global never held | fixed |
+| [W128](W128.md) | A counter in a collection issued duplicates through a call | fixed |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 

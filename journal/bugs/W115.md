@@ -8,7 +8,7 @@
 
 **Fix.** An undo is now tried before it stands. The function runs once more from the undone state, on the record of its first run. It must change the same places again, to the same sizes and integers.
 If it does not, it has skipped its set-up or failed in it. The first run's changes then come back and stay, as in fb3f8a36. If it has called another entity since its change, that run does not count, as in [W119](W119.md).
-This asks nothing of where the flag is. It works for a run that was stopped too, since the trial ends at the same request.
+This asks nothing of where the flag is. It works for a run that was stopped too, since [its stops are recorded](W126.md).
 
 The search is also stricter. `module.member` counts as `from module import member` does, so no list names `sys.path` and the like. A computed import, and an assignment to a library's module or class, count as reaching its state.
 

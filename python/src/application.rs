@@ -434,8 +434,9 @@ impl Functions {
             // A cache may make other calls once it is filled. But it does not go on counting.
             replay.has_same_outcome(&again, &result).unwrap_or_else(|| {
                 let counts_on = before.zip(tally(py)).is_some_and(|(before, after)| {
-                    // A cache may also have kept a result that was another call's.
-                    if replay.has_other_results { before.0 != after.0 } else { before != after }
+                    // A cache may keep a result that was another call's, but in no variable.
+                    before != replay.tally_before_other_results.unwrap_or(after)
+                        || before.0 != after.0
                 });
                 !counts_on && !function.has_counted.load(Relaxed)
             })

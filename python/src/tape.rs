@@ -5,6 +5,7 @@
 //! undone shows whether that was all of it.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwright_engine::{
@@ -13,6 +14,9 @@ use epochwright_engine::{
 use serde::Serialize;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::interpreter::attach;
+use crate::module_state::tally;
 
 /// A run that needs a longer tape is not repeated.
 const MAX_BYTES: usize = 16 << 20;
@@ -40,7 +44,13 @@ enum Answer {
     Field(Option<Json>),
     Decoded(Arc<dyn Any + Send + Sync>),
     Entries(Entries),
-    Call { result: Json, came_back: bool, saved: Vec<FieldId> },
+    Call {
+        result: Json,
+        came_back: bool,
+        saved: Vec<FieldId>,
+    },
+    /// A run goes on after one in a `gather`.
+    Stop(Stop),
 }
 
 #[derive(Clone)]
@@ -155,7 +165,6 @@ impl<'a> Recording<'a> {
         Self { engine, steps: Vec::new(), bytes: 0, now: None, writes: Writes::default() }
     }
 
-    /// Stops are not recorded, so another run leaves the tape where this one was stopped.
     pub(crate) fn replay(&self) -> Option<Replay> {
         (self.bytes <= MAX_BYTES).then(|| Replay {
             steps: self.steps.clone(),
@@ -168,7 +177,7 @@ impl<'a> Recording<'a> {
             answered: 0,
             has_guessed: false,
             has_other_requests: false,
-            has_other_results: false,
+            tally_before_other_results: None,
         })
     }
 
@@ -179,6 +188,23 @@ impl<'a> Recording<'a> {
     fn number(&mut self, request: &Request, number: u64) -> u64 {
         self.record(request, 0, || Answer::Number(number));
         number
+    }
+
+    /// Asks the engine, and records its answer only if that is a stop.
+    fn ask<T>(
+        &mut self,
+        request: &Request,
+        ask: impl FnOnce(&mut dyn Scope) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        ask(self.engine).inspect_err(|stop| self.record(request, 0, || Answer::Stop(stop.clone())))
+    }
+
+    fn effect(
+        &mut self,
+        request: &Request,
+        ask: impl FnOnce(&mut dyn Scope) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        self.ask(request, ask).map(|()| _ = self.number(request, 0))
     }
 }
 
@@ -215,7 +241,10 @@ impl TapedScope for Recording<'_> {
 
 impl Scope for Recording<'_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        let stored = self.engine.read(field)?;
+        let stored = self.engine.read(field).inspect_err(|stop| {
+            let answer = || Answer::Stop(stop.clone());
+            record(&mut self.steps, &mut self.bytes, &Request::Read(field), 0, answer);
+        })?;
         let (bytes, decoded) = match &stored {
             Some(Stored::Large { decoded: Some(decoded), .. }) => (None, Some(decoded.clone())),
             Some(Stored::Small(bytes) | Stored::Large { bytes, .. }) => (Some(*bytes), None),
@@ -250,7 +279,9 @@ impl Scope for Recording<'_> {
     }
 
     fn exists(&mut self) -> Result<bool, Stop> {
-        self.engine.exists().inspect(|&it| _ = self.number(&Request::Exists, it.into()))
+        let exists = self.ask(&Request::Exists, |it| it.exists())?;
+        self.number(&Request::Exists, exists.into());
+        Ok(exists)
     }
 
     fn delete(&mut self) {
@@ -260,39 +291,34 @@ impl Scope for Recording<'_> {
     }
 
     fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
-        let entries = self.engine.read_entries(span)?;
+        let entries = self.ask(&Request::Entries(span), |it| it.read_entries(span))?;
         let bytes = entries.iter().map(|(key, value)| key.len() + value.len()).sum();
         self.record(&Request::Entries(span), bytes, || Answer::Entries(entries.clone()));
         Ok(entries)
     }
 
     fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
-        let count = self.engine.count_entries(field)?;
+        let count = self.ask(&Request::Count(field), |it| it.count_entries(field))?;
         self.number(&Request::Count(field), count as u64);
         Ok(count)
     }
 
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
-        self.engine.put_entry(field, key, value)?;
-        self.number(&Request::Put(field, hash(key), value.map(hash)), 0);
-        Ok(())
+        let request = Request::Put(field, hash(key), value.map(hash));
+        self.effect(&request, |it| it.put_entry(field, key, value))
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
-        self.engine.clear_entries(field)?;
-        self.number(&Request::Clear(field), 0);
-        Ok(())
+        self.effect(&Request::Clear(field), |it| it.clear_entries(field))
     }
 
     fn schedule(&mut self, name: Option<&str>, time: u64, call: Invocation) -> Result<(), Stop> {
-        self.engine.schedule(name, time, call)?;
-        self.number(&Request::Schedule(name, time, call), 0);
-        Ok(())
+        self.effect(&Request::Schedule(name, time, call), |it| it.schedule(name, time, call))
     }
 
     fn call(&mut self, call: Invocation<'_>) -> Result<Json, Stop> {
         let before = self.engine.revision();
-        let result = self.engine.call(call)?;
+        let result = self.ask(&Request::Call(call), |it| it.call(call))?;
         let came_back = self.engine.revision() != before;
         let answer = || Answer::Call { result: result.clone(), came_back, saved: Vec::new() };
         self.record(&Request::Call(call), result.len(), answer);
@@ -340,13 +366,13 @@ pub(crate) struct Replay {
     has_guessed: bool,
     /// It has gone on from a request that the first run did not make, as if that were the first's.
     has_other_requests: bool,
-    /// And it has used what such a request returned.
-    pub(crate) has_other_results: bool,
+    /// The [`tally`] when it first used what such a request returned.
+    pub(crate) tally_before_other_results: Option<(i64, i64)>,
 }
 
 impl Replay {
     /// Unknown if it has left the tape, since other reads and calls may come to the same. Another outcome
-    /// is known only if it has made all the first run's requests, in the first run's order.
+    /// is known only if each of its requests got the first run's answer, in the first run's order.
     pub(crate) fn has_same_outcome(
         &self,
         again: &Result<Json, Stop>,
@@ -354,9 +380,16 @@ impl Replay {
     ) -> Option<bool> {
         let is_complete = self.steps[self.next..].iter().all(|it| it.is_optional);
         let is_same = again.as_ref() == Ok(first) && self.writes.last == self.first_writes.last;
-        let is_exact = !self.has_guessed && self.answered == self.steps.len();
-        let is_known = if is_same { is_complete } else { is_exact };
+        let is_known = if is_same { is_complete } else { self.was_answered_exactly() };
         (is_known && !self.has_strayed && !self.has_other_requests).then_some(is_same)
+    }
+
+    /// If it has left out one of two like requests, it may have got that one's answer.
+    fn was_answered_exactly(&self) -> bool {
+        let Some((made, left)) = self.steps.split_at_checked(self.answered) else { return false };
+        let left =
+            BTreeSet::from_iter(left.iter().filter(|it| it.is_optional).map(|it| it.request));
+        !self.has_guessed && !made.iter().any(|it| left.contains(&it.request))
     }
 
     fn note_answer(&mut self, at: usize) {
@@ -376,7 +409,9 @@ impl Replay {
         let kind = request.kind();
         let at = self.advance(|it| it.kind == kind && kind != Kind::Other)?;
         self.has_other_requests = true;
-        self.has_other_results |= request.is_optional();
+        if request.is_optional() && self.tally_before_other_results.is_none() {
+            self.tally_before_other_results = attach(tally);
+        }
         Some(at)
     }
 
@@ -399,7 +434,10 @@ impl Replay {
         };
         self.has_strayed |= found.is_none();
         found.inspect(|&at| self.note_answer(at));
-        found.map(|at| &self.steps[at].answer).ok_or(Stop::Pending)
+        match &self.steps[found.ok_or(Stop::Pending)?].answer {
+            Answer::Stop(stop) => Err(stop.clone()),
+            answer => Ok(answer),
+        }
     }
 
     fn number(&mut self, request: &Request) -> Result<u64, Stop> {

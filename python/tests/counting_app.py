@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from datetime import timedelta
 
-from epochwright import Abort, Entity, SortedMap
+from epochwright import Abort, Entity, SortedMap, gather
 
 NEXT = HITS = IS_FILLED = QUEUED = 0
 FREE, TAKEN = [3, 2, 1], [0]
@@ -13,6 +13,7 @@ SOLD: list[str] = []
 BY_SHOW: dict[str, int] = {}
 TALLY = Counter[str]()
 RATES = defaultdict[str, int](int)
+BY_NUMBER: dict[int, int] = {}
 MEMO: dict[str, int] = {}
 LAST_USED: dict[str, int] = {}
 WAITING = queue.SimpleQueue[int]()
@@ -151,6 +152,23 @@ class Desk(Entity):
         found = zip(missing, Desk("catalog").known_prices(missing), strict=False)
         MEMO.update(it for it in found if it[1])
         return MEMO["tea"]
+
+    def redeem(self) -> None:
+        if "coupon" in MEMO:
+            raise Abort("used")
+        MEMO["coupon"] = 1
+        Desk("wallet").charge(10)
+
+    def issue_through_a_call(self) -> int:
+        return Desk(f"ticket-{number('dict')}").state()[0]
+
+    def total(self, items: list[int]) -> int:
+        def price_of(item: int) -> int:
+            if item not in BY_NUMBER:
+                BY_NUMBER[item] = Desk(f"item-{item}").state()[0]
+            return BY_NUMBER[item]
+
+        return sum(gather(price_of, items))
 
     def sell_from_stock(self) -> None:
         if number("global") > 2:

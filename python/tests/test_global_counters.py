@@ -55,6 +55,20 @@ def test_a_cache_of_only_the_known_prices_commits(client: Client) -> None:
     assert client.entity("desk", "cart").look_up() == 10
 
 
+@pytest.mark.parametrize("function", ["redeem", "issue_through_a_call"])
+def test_a_global_guard_or_a_number_for_a_callee_aborts(client: Client, function: str) -> None:
+    with pytest.raises(Aborted, match="not_deterministic"):
+        getattr(client.entity("desk", "a"), function)()
+
+
+def test_a_cache_in_a_gather_keeps_no_old_price(client: Client) -> None:
+    for price in 1, 2:
+        for item in range(8):
+            client.entity("desk", f"item-{item}").charge(cents=1)
+        totals = [client.entity("desk", key).total(items=[*range(8)]) for key in "abcdef"]
+        assert totals == [8 * price] * 6
+
+
 def test_caches_and_counters_that_decide_nothing_commit(client: Client) -> None:
     for key in "uvwxyz":
         desk = client.entity("desk", key)
