@@ -17,6 +17,7 @@ _READING = ("LOAD_ATTR", "LOAD_METHOD", "IMPORT_FROM")
 _LOGGING = """
     bind catch contextualize critical debug error exception info log opt success trace warning
     """.split()
+_SETTING = ("setattr", "delattr")
 _ASSIGNING = ("STORE_ATTR", "DELETE_ATTR")
 
 
@@ -53,10 +54,9 @@ def taken_by(function: FunctionType, is_own: Callable[[Any], bool]) -> tuple[lis
             if is_owner(found[1]) and found not in owners:
                 owners.append(found)
     open_names = {name for name, it in owners if _can_be_assigned_to(it)}
-    assigned = (earlier for earlier, it in itertools.pairwise(steps) if it.opname in _ASSIGNING)
-    may_assign = any(str(it.argval) in open_names for it in assigned) or (
-        bool(open_names) and not {"setattr", "delattr"}.isdisjoint(names_in(code))
-    )
+    assigned = [earlier for earlier, it in itertools.pairwise(steps) if it.opname in _ASSIGNING]
+    assigned += (it for earlier, it in itertools.pairwise(steps) if str(earlier.argval) in _SETTING)
+    may_assign = any(str(it.argval) in open_names for it in assigned)
     used = (it for earlier, it in itertools.pairwise(steps) if str(earlier.argval) in loggers)
     configures = any(it.opname in _READING and it.argval not in _LOGGING for it in used)
     return members, may_assign or configures

@@ -375,6 +375,7 @@ class Till(Entity):
         self.date = datetime.date(2020, 1, 1) + datetime.timedelta(math.floor(1.5))
         logging.getLogger("shop").info(json.dumps(datetime.timezone.utc, default=str))
         print(re.compile("a", re.I), decimal.Decimal(1), os.fspath("a"), file=sys.stderr)
+        setattr(self, "date", None)
         PRICES["tea"] -= FEE
         raise Abort(str(PRICES["tea"]))
 """
