@@ -12,6 +12,8 @@ use crate::tuning::TUNING;
 pub(crate) struct Check {
     /// What `up` reports that it is waiting for.
     pub subject: String,
+    /// It speaks the protocol between nodes, so it never holds for those of another release.
+    pub needs_own_release: bool,
     probe: Box<dyn Fn() -> bool>,
 }
 
@@ -81,7 +83,7 @@ impl Status {
 
 impl Check {
     pub(crate) fn new(subject: impl Into<String>, probe: impl Fn() -> bool + 'static) -> Self {
-        Self { subject: subject.into(), probe: Box::new(probe) }
+        Self { subject: subject.into(), needs_own_release: false, probe: Box::new(probe) }
     }
 
     /// Passes if a GET of `url` succeeds without a token.

@@ -188,6 +188,8 @@ fn run_once(
     // The program that recovers is another one.
     let build = Build { has_actions: build.has_actions && purpose != Purpose::Recover, ..build };
     let mut topology = Topology::new(args, build, dir, program.clone(), known, partitions)?;
+    // Its drain shows that the log has all that is needed, and the next run waits for the replicas.
+    topology.replica_checks.retain(|it| !(it.needs_own_release && purpose == Purpose::Recover));
     folder.write_layout(&topology.layout)?;
 
     let requests = Requests::open(dir)?;

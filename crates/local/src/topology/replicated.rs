@@ -141,7 +141,9 @@ impl TopologyBuilder<'_> {
         }
         let address = format!("embedded://{replicas}");
         let are_healthy = move || are_replicas_healthy(&links, &replicas);
-        self.replica_checks.push(Check::new("all three log replicas", are_healthy));
+        let mut check = Check::new("all three log replicas", are_healthy);
+        check.needs_own_release = true;
+        self.replica_checks.push(check);
         address
     }
 
