@@ -297,6 +297,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H99](H99.md) | Slow listings made the next recovery long | fixed |
 | [H100](H100.md) | Each new view forgot that the store was crowded | partly fixed |
 | [H101](H101.md) | A crashed `up --replicated` of fb3f8a36 did not open | fixed |
+| [H106](H106.md) | One malformed message stopped a Python feeder for good | fixed |
 | [H102](H102.md) | A backup that lacked only replies restored a cluster that refused new IDs | fixed |
 | [B59](B59.md) | One lost object made a backup read 2,000 times its size | fixed |
 | [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
@@ -370,6 +371,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B52](B52.md) | `feed` passed over every message while the cluster lacked its function | fixed |
 | [B53](B53.md) | The remedy for two lost disks did not help if they were damaged | fixed |
 | [B60](B60.md) | `feed` passed over every message while the cluster lacked a parameter | fixed |
+| [B63](B63.md) | `up` waited in vain for the replicas of a crashed folder of fb3f8a36 | fixed |
 | [W103](W103.md) | `import` took an ambiguous `1.234` for a Rust `Decimal` | fixed |
 | [W112](W112.md) | `import` still ran a renumbered row twice | fixed |
 | [W106](W106.md) | `import` ran a row twice after the IDs were numbered again | fixed |

@@ -71,7 +71,8 @@ def main() -> NoReturn:
         app = application([], "none")
 
     _prepare_process()
-    if words[:1] == ["gateway"]:
+    # A feeder must judge arguments exactly as a gateway does.
+    if words[:1] in (["gateway"], ["feed"]):
         functions = (it for entity in entity_types() for it in declare(entity).values())
         if limited := [*filter(_check_limit.runs_own_code, functions)]:
             _module_state.keep_as_loaded(always_compares_all=False)

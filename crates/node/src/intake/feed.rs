@@ -181,6 +181,58 @@ fn fits(draft: &super::Draft, application: &dyn Application) -> bool {
         .find(|(it, _)| !it.internal && it.entity == draft.entity && it.name == draft.function);
     found.is_some_and(|(_, index)| {
         let arguments = draft.arguments.get().as_bytes();
-        application.check_arguments(epochwright_engine::FunctionId(index), arguments).is_ok()
+        let (function, patience) =
+            (epochwright_engine::FunctionId(index), epochwright_engine::Patience::Full);
+        application.check_arguments_in_time(function, arguments, patience) == Some(Ok(()))
     })
+}
+
+#[cfg(all(test, feature = "kafka"))]
+mod tests {
+    use epochwright_engine::{Function, FunctionId, Invocation, Json, Patience, Scope, Stop};
+
+    use super::*;
+    use crate::intake::{Draft, canonical};
+
+    /// Only its check for gateways rejects anything.
+    struct Guarded([Function; 1]);
+
+    impl Application for Guarded {
+        fn version(&self) -> &str {
+            "test"
+        }
+
+        fn functions(&self) -> &[Function] {
+            &self.0
+        }
+
+        fn check_arguments(&self, _: FunctionId, _: &[u8]) -> Result<(), String> {
+            Ok(())
+        }
+
+        fn check_arguments_in_time(
+            &self,
+            _: FunctionId,
+            arguments: &[u8],
+            _: Patience,
+        ) -> Option<Result<(), String>> {
+            Some(if arguments == b"{}" { Ok(()) } else { Err("it is huge".into()) })
+        }
+
+        fn invoke(&self, _: Invocation<'_>, _: &mut dyn Scope) -> Result<Json, Stop> {
+            unreachable!("a feeder runs no functions")
+        }
+    }
+
+    #[test]
+    fn arguments_fit_only_if_a_gateway_would_take_them() {
+        let function = Function { entity: "e".into(), name: "f".into(), internal: false };
+        let application = Guarded([function]);
+        let takes = |json: &str| {
+            let [entity, key, function] = ["e", "k", "f"].map(String::from);
+            let arguments = canonical(json.as_bytes()).unwrap();
+            fits(&Draft { entity, key, function, arguments, id: None, flaw: None }, &application)
+        };
+        assert_eq!(["{}", r#"{"amount":"1e99999"}"#].map(takes), [true, false]);
+    }
 }
