@@ -284,13 +284,13 @@ pub(crate) fn as_left_at<T>(py: Python<'_>, depth: usize, run: impl FnOnce() -> 
 /// runs, unless [`note_more_changes`] follows.
 pub(crate) fn name_changes(py: Python<'_>) -> Option<String> {
     let keeper = KEEPER.get()?;
-    let changed = keeper.changed(py, false);
+    let (changed, early) = (keeper.changed(py, false), || EARLY_CHANGES.with_borrow(Clone::clone));
     if changed.is_empty() {
         IS_UNCHANGED.set(true);
-        return EARLY_CHANGES.take();
+        return early();
     }
     STAMPS.lock().touched.extend(&changed);
-    keeper.ask(py, "name_changes", (changed,)).extract().ok().or(EARLY_CHANGES.take())
+    keeper.ask(py, "name_changes", (changed,)).extract().ok().or_else(early)
 }
 
 /// Whether setting the running function's changes aside may have spoiled its run, which then must not count.

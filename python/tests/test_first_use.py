@@ -201,7 +201,7 @@ SET_UPS = {
             def vat(self) -> int: fill(); return sum(TAXES)
         def set_up():
             fill()
-            assert all(Office(key).vat() == 19 for key in "abcdef")
+            assert Till("a").vat() == 19 and all(Office(key).vat() == 19 for key in "abcdef")
     """,
     "loguru": """
         from loguru import logger
@@ -299,6 +299,10 @@ class Till(Entity):
     def gross(self) -> int:
         set_up()
         return 100 + sum(TAXES)
+
+    def vat(self) -> int:
+        fill()
+        return sum(TAXES)
 """
 
 
