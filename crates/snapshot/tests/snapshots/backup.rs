@@ -10,7 +10,7 @@ use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{Placement, Secret, kind};
 use epochwright_snapshot::backup::{Backup, BackupError, Backups, Flaws, Keep, Trust};
-use epochwright_snapshot::{InlineSpawner, ObjectStore, Part, Snapshots};
+use epochwright_snapshot::{InlineSpawner, ObjectStore, Part, Snapshots, Tuning};
 use futures::channel::oneshot;
 use futures::executor::block_on;
 use futures::{FutureExt, pin_mut};
@@ -96,7 +96,11 @@ fn write_round(cluster: &mut Cluster, round: u8, value: u8) {
 }
 
 pub(crate) fn cluster_with(rounds: u8, value: u8) -> Cluster {
-    let mut cluster = Cluster::new(MIRRORED, Placement::even(PARTITIONS as u32, 2));
+    tuned_cluster_with(MIRRORED, rounds, value)
+}
+
+pub(crate) fn tuned_cluster_with(tuning: Tuning, rounds: u8, value: u8) -> Cluster {
+    let mut cluster = Cluster::new(tuning, Placement::even(PARTITIONS as u32, 2));
     (0..rounds).for_each(|round| write_round(&mut cluster, round, value));
     cluster
 }

@@ -11,13 +11,13 @@ use bytes::Bytes;
 use epochwright_engine::testing::SeededRng;
 use epochwright_snapshot::backup::{BackupError, Backups};
 use epochwright_snapshot::{
-    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Snapshots,
+    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Snapshots, Tuning,
 };
 use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::{maybe_done, poll_fn};
 
-use crate::backup::{Place, cluster_with, point};
+use crate::backup::{Place, cluster_with, point, tuned_cluster_with};
 use crate::cluster::MIRRORED;
 
 /// One command's way to a store, which lets only so many requests through.
@@ -82,9 +82,9 @@ fn in_turns<T>(
 fn two_runs_of_one_restore_both_give_the_log_the_stores_newest_epoch() {
     let (cluster, place) = (cluster_with(2, 0), Place::default());
     let (backup, _) = place.take(&cluster).unwrap();
-    for seed in 0..700 {
+    for (seed, tuning) in (0..700).flat_map(|it| [(it, Tuning::TINY), (it, MIRRORED)]) {
         let store = Arc::<MemoryStore>::default();
-        let snapshots = |store| Snapshots::new(store, Arc::new(InlineSpawner), MIRRORED);
+        let snapshots = |store| Snapshots::new(store, Arc::new(InlineSpawner), tuning);
         let restore = async |now: usize, target: Snapshots| {
             place.backups().restore(&backup, &target, 7, || 10_000 + now as u64).await.unwrap()
         };
@@ -103,12 +103,16 @@ fn two_runs_of_one_restore_both_give_the_log_the_stores_newest_epoch() {
 
 #[test]
 fn two_backups_that_prune_keep_the_latest_state_that_either_finished() {
-    let clusters = [3, 5, 8].map(|rounds| cluster_with(rounds, 0));
+    [Tuning::TINY, MIRRORED].into_iter().for_each(back_up_and_prune_twice);
+}
+
+fn back_up_and_prune_twice(tuning: Tuning) {
+    let clusters = [3, 5, 8].map(|rounds| tuned_cluster_with(tuning, rounds, 0));
     for seed in 0..700 {
         let place = Place::default();
         place.take(&clusters[0]).unwrap();
         let finished = in_turns(seed, place.0.clone(), async |which, way| {
-            let backups = Backups::new(way, Arc::new(InlineSpawner), MIRRORED);
+            let backups = Backups::new(way, Arc::new(InlineSpawner), tuning);
             let cluster = &clusters[1 + which];
             let checkpoint = cluster.announced.last().unwrap();
             backups.take(&cluster.snapshots, checkpoint, point(checkpoint), which as u32).await?;

@@ -268,10 +268,12 @@ fn a_purge_starts_each_read_over_whose_checkpoint_has_left_the_store() {
         let own = dir.path().join(format!("purge-{writes}"));
         (purge_that_loses_checkpoints(&cluster, &own, writes), own)
     });
-    for (purge, own) in purges {
+    let losses = purges.map(|(purge, own)| {
         let (outcome, said) = (purge.finish(), fs::read_to_string(own.join("said")).unwrap());
         assert!(outcome.is_ok() && said.contains("has left the store"), "{said}");
-    }
+        said.matches("has left the store").count()
+    });
+    assert!(losses.iter().any(|it| *it > 1), "none has lost a second checkpoint");
 }
 
 #[test]

@@ -75,7 +75,7 @@ fn a_purge_sees_the_work_that_an_undo_starts_while_it_waits() {
     let _runner =
         Started::by(club().args(["runner", "--gateways", &rig.cluster.manifest().gateways[0]]));
     // The rest of the purge would wait two minutes for the runner's replies to expire.
-    let verdict = lines.find(|line| !line.contains("hold deleted keys")).unwrap();
+    let verdict = lines.find(|line| !line.starts_with("Waiting for")).unwrap();
     assert!(verdict.contains("still in the job"), "{verdict}");
 }
 
@@ -90,6 +90,7 @@ fn a_purge_names_the_job_that_an_undo_has_started_before_it() {
     let job = await_stuck_job(&rig);
     let mut purge =
         Started::by(club().args(["purge", "--dir"]).arg(rig.path("")).stderr(Stdio::piped()));
-    let verdict = BufReader::new(purge.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    let mut lines = BufReader::new(purge.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let verdict = lines.find(|line| !line.starts_with("Waiting for")).unwrap();
     assert!(verdict.contains(&job), "{verdict}");
 }

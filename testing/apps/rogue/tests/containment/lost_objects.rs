@@ -84,3 +84,10 @@ fn an_entity_whose_indexed_value_is_lost_can_be_deleted() {
     let reply = rig.client.attempt(&[line("delete", "a", "leave", json!({}))]);
     assert!(reply.is_some(), "it cannot be deleted");
 }
+
+/// A known issue: see journal/bugs/B64.md.
+#[test]
+#[should_panic(expected = "is missing")]
+fn an_upgrades_check_needs_no_lost_index_note() {
+    run(&lose_objects(250), &["upgrade", "--check"]);
+}

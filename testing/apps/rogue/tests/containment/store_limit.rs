@@ -77,7 +77,8 @@ fn the_scrub_adds_no_mirror_to_a_store_that_lacks_room() {
     let other = fs::File::create(rig.path("store").join("other")).unwrap();
     other.set_len((LIMIT_MIB << 20) / 10 * 7).unwrap();
     let limit = format!("--store-limit={LIMIT_MIB}");
-    let _workers = names.map(|name| Started::by(rig.command(name).arg(&limit)));
+    let _workers =
+        names.map(|name| Started::by(rig.command(name).args([&limit, "--compaction-rate=0"])));
     // A view's scrub begins with its first checkpoint.
     club::run(&rig, &["export", "--entity", "member"]);
     eventually("a scrub", || {

@@ -1,0 +1,10 @@
+# B64: a lost index note still stops upgrades, backups and purges
+
+**Found.** By a review of the fix for [L47](L47.md).
+
+**Seen.** After the loss of one object, calls and `export` worked. But `upgrade --check`, `backup` and `purge` failed, and named only the object. Since that fix, the export no longer names the entities.
+
+**Cause.** A note is computed only after a call's fetch has failed. Those commands and the scrub still count it as a lost value.
+
+**Still open.** No fix was tried. The owner should compute the lost notes of a partition when its scrub meets the loss, and save them again.
+Meanwhile put the object back, or call a writing function on every entity of the type. In one run, `upgrade` and `purge` passed after that. `an_upgrades_check_needs_no_lost_index_note` is expected to fail.
