@@ -233,11 +233,22 @@ fn a_loss_stops_calls_for_as_long_as_it_cannot_be_saved_again() {
                 bytes[..end].fill(0);
             });
         }
-        rig.log("worker-0").contains("no worker could recover").then_some(())
+        let log = rig.log("worker-0");
+        let has_complained = log.contains("no worker could recover");
+        assert!(has_complained || log.len() < 32768, "the worker's log is full");
+        has_complained.then_some(())
     });
-    // Each call needs another epoch, and the stop is agreed on within the next two.
-    assert!((0..4).any(|it| is_refused(&rig, &format!("probe-{it}"))), "calls go on");
-    assert!(is_refused(&rig, "refused"));
+    // Each call that commits needs another epoch, and the stop is agreed on within the next two.
+    // A stall looks like a refusal, so only the commits are counted.
+    let (mut commits, mut refusals) = (0, 0);
+    while refusals < 3 {
+        if is_refused(&rig, &format!("probe-{commits}-{refusals}")) {
+            refusals += 1;
+        } else {
+            commits += 1;
+            assert!(commits < 4, "calls go on");
+        }
+    }
 
     limit_files(worker, "unlimited");
     assert_eq!(rig.client.call("later", "7", "add")["result"], 2);
