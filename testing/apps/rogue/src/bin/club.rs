@@ -63,6 +63,16 @@ impl Member {
         self.invite();
     }
 
+    /// The same, but the `undo` only sets a timer.
+    pub fn book(&mut self) {
+        self.start(greet().then(Self::enrolled).undo(Self::unbook));
+    }
+
+    #[internal]
+    pub fn unbook(&mut self) {
+        self.after(Duration::from_secs(3600)).visit();
+    }
+
     pub fn scribble(&mut self, bytes: usize) {
         self.diary = format!("{:10}", self.visit()).repeat(bytes / 10);
     }

@@ -64,8 +64,20 @@ fn a_purge_names_a_job_and_an_action_only_once_their_entity_is_deleted() {
 
 #[test]
 fn a_purge_sees_the_work_that_an_undo_starts_while_it_waits() {
+    let verdict = verdict_after_undo_of("enrol");
+    assert!(verdict.contains("still in the job"), "{verdict}");
+}
+
+/// A known issue: see journal/bugs/W131.md.
+#[test]
+#[should_panic(expected = "the timer was missed")]
+fn a_purge_sees_the_timer_that_an_undo_sets_while_it_waits() {
+    assert!(verdict_after_undo_of("book").contains("still in"), "the timer was missed");
+}
+
+fn verdict_after_undo_of(function: &str) -> String {
     let rig = club::start(&[]);
-    call(&rig, "ada", "enrol");
+    call(&rig, "ada", function);
     call(&rig, "ada", "leave");
     let club = || Command::new(env!("CARGO_BIN_EXE_club"));
     let mut purge =
@@ -75,8 +87,7 @@ fn a_purge_sees_the_work_that_an_undo_starts_while_it_waits() {
     let _runner =
         Started::by(club().args(["runner", "--gateways", &rig.cluster.manifest().gateways[0]]));
     // The rest of the purge would wait two minutes for the runner's replies to expire.
-    let verdict = lines.find(|line| !line.starts_with("Waiting for")).unwrap();
-    assert!(verdict.contains("still in the job"), "{verdict}");
+    lines.find(|line| !line.starts_with("Waiting for")).unwrap()
 }
 
 #[test]
