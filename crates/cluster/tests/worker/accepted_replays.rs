@@ -3,7 +3,7 @@
 use crate::world::World;
 
 /// Runs commands that are separated by semicolons, and returns what they print.
-fn run(world: &mut World, commands: &str) -> String {
+pub(crate) fn run(world: &mut World, commands: &str) -> String {
     goldenscript::generate(world, &format!("{}\n---\n", commands.replace("; ", "\n"))).unwrap()
 }
 

@@ -38,6 +38,7 @@
 
 mod accepted_replays;
 mod counter;
+mod lost_values;
 mod world;
 
 use std::error::Error;
