@@ -86,6 +86,7 @@ class Hidden(Quiet, Abort): ...
 
 
 HIDDEN = Hidden()
+HIDDEN.code, HIDDEN.message = "poor", ""
 
 
 def local_class():
@@ -107,7 +108,8 @@ def test_not_even_behind_a_base_that_hides_its_subclasses(kind):
         Kit(Purse).entity(Purse, "ada").catch(f"self._pay('{kind}()')")
 
 
-class Missing(AttributeError, Abort): ...
+class Missing(AttributeError, Abort):
+    code, message = "poor", ""
 
 
 class Card:
@@ -128,7 +130,7 @@ class Card:
     ],
 )
 def test_nor_if_it_is_a_constant_or_no_handler_runs(code):
-    with pytest.raises(Aborted):
+    with pytest.raises(Aborted, match="^poor"):
         Kit(Purse).entity(Purse, "ada").catch(code)
 
 
