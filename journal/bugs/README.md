@@ -178,6 +178,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W128](W128.md) | A counter in a collection issued duplicates through a call | fixed |
 | [W129](W129.md) | An aborted call's change stayed beside `setattr` | fixed |
 | [W130](W130.md) | A run counted although its callee had seen half a set-up | fixed |
+| [W133](W133.md) | An interrupted trial made a cache stay for good | fixed |
+| [B68](B68.md) | A cache that is cleared when full can abort | open |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 

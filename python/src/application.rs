@@ -411,7 +411,10 @@ impl Functions {
             && !recording.is_interrupted()
             && let Some(mut replay) = recording.replay()
         {
-            try_undoing(&changes, || drop(self.run(py, invocation, &mut replay)));
+            try_undoing(&changes, || {
+                drop(self.run(py, invocation, &mut replay));
+                check_limit().is_ok() && !recording.is_interrupted()
+            });
         }
         returned
     }

@@ -317,11 +317,14 @@ pub(crate) fn untried_changes(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
 }
 
 /// Undoes the running function's changes, and has it `run` again. If that does not make them again, some
-/// state is out of sight, such as the flag of a set-up. Then they come back, and stay.
-pub(crate) fn try_undoing(changes: &Bound<'_, PyAny>, run: impl FnOnce()) {
+/// state is out of sight, such as the flag of a set-up. Then they come back, and stay. `run` returns whether it
+/// was left to finish, since a run that was cut short shows nothing.
+pub(crate) fn try_undoing(changes: &Bound<'_, PyAny>, run: impl FnOnce() -> bool) {
     let (py, Some(keeper)) = (changes.py(), KEEPER.get()) else { return };
     let undone = keeper.ask(py, "set_aside", (keeper.changed(py, false),));
-    run();
+    if !run() {
+        return;
+    }
     let changed = keeper.changed(py, false);
     if keeper.ask(py, "end_trial", (changes, undone, &changed)).is_truthy().unwrap_or(true) {
         STAMPS.lock().touched.extend(changed);

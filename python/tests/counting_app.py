@@ -170,6 +170,16 @@ class Desk(Entity):
 
         return sum(gather(price_of, items))
 
+    def total_with_a_small_cache(self, items: list[int]) -> int:
+        total = 0
+        for item in items:
+            if item not in BY_NUMBER:
+                if len(BY_NUMBER) == 3:
+                    BY_NUMBER.clear()
+                BY_NUMBER[item] = Desk(f"free-{item}").state()[0]
+            total += BY_NUMBER[item]
+        return total
+
     def sell_from_stock(self) -> None:
         if number("global") > 2:
             raise Abort("sold_out")

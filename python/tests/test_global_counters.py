@@ -1,5 +1,6 @@
 """A function aborts if it counts on a change to a global, since that change would be lost."""
 
+import itertools
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -110,3 +111,10 @@ def test_a_global_stock_is_not_oversold(client: Client) -> None:
     with pytest.raises(Aborted):
         for _ in range(3):
             client.entity("desk", "stock").sell_from_stock()
+
+
+@pytest.mark.xfail(strict=True, raises=Aborted, reason="B68: its size looks like a count")
+def test_a_cache_that_is_cleared_when_full_commits(client: Client) -> None:
+    desk = client.entity("desk", "small")
+    for items in itertools.product(range(4), repeat=2):
+        assert desk.total_with_a_small_cache(items=[0, 1, 0, 2, 3, *items, 0, 1]) == 0

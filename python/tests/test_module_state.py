@@ -388,3 +388,34 @@ def test_no_change_stays_for_a_relative_import_or_a_plain_use_of_python(tmp_path
     with up(shop / "app.py", tmp_path / "data") as cluster, Client(cluster.gateways) as client:
         for _ in range(3):
             assert pytest.raises(Aborted, client.entity("till", "a").discount).value.code == "99"
+
+
+CUT_SHORT = """
+import logging
+from epochwright import Entity
+
+MEMO = {}
+
+def count_run(it):
+    it.runs = getattr(it, "runs", 0) + 1
+    return it.runs
+
+def descend(): descend()
+
+class Till(Entity):
+    def fill(self) -> None:
+        if count_run(logging.Filter) == 3:
+            descend()
+        MEMO["vat"] = 19
+
+    def size(self) -> int:
+        return len(MEMO)
+"""
+
+
+def test_a_trial_of_an_undo_that_is_cut_short_lets_nothing_stay(tmp_path: Path) -> None:
+    """The third run is the trial. The recursion limit ends it here, as an interruption might."""
+    (app := tmp_path / "app.py").write_text(CUT_SHORT)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        client.entity("till", "a").fill()
+        assert client.entity("till", "a").size() == 0

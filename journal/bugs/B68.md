@@ -1,0 +1,11 @@
+# B68: a cache that is cleared when full can abort
+
+**Found** by a review of the fixes for [K11](K11.md), on real processes.
+
+**Seen.** A module's cache of three prices, which is cleared when full, made 20 of 200 calls abort with `not_deterministic`. Under fb3f8a36 all committed.
+
+**Cause.** [The second run](../globals.md#counters) starts with the cache that the first has left, so it misses at other places and makes other calls. The cache's size or its integers then differ, as a counter's do.
+The function is doubted on that worker from then on.
+
+**Still open.** No fix was tried. To ignore collections there would bring back [W128](W128.md), which commits duplicates, while this abort has no effect.
+Such a cache lasts for only one function, so it needs no limit. `test_a_cache_that_is_cleared_when_full_commits` is expected to fail.
