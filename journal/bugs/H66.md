@@ -23,6 +23,6 @@ A review found that a new replica was refused if a peer's `--replicas` had named
 **Still open.** If both peers were restarted with the new address under that release, no folder has a trace of the former one. An empty machine there looks like any new replacement, and can take the seat while its holder is down.
 No record is lost by that. Asking for `--replaces` at every replacement would close it, and break the documented steps. `also_if_that_release_has_since_run_with_the_new_address_on_both_peers` is expected to fail.
 An address that was named too early under that release looks like a former one in `seats`. A successor's generation is at least 2, so a lower one now rules that out: `an_address_that_was_named_too_early_under_an_earlier_release_gets_its_seat`.
-But a reboot raises the generation too, and the two histories then leave the same file. A new replica there needs `--replaces`, and its refusal says so. `also_if_the_holder_of_that_seat_had_rebooted` is expected to fail.
+But a reboot raises the generation too, and the two histories then leave the same file. A new replica there needs `--replaces`, and its refusal says so. `also_if_the_holder_of_that_seat_had_rebooted` is expected to fail. Both tests tell a refusal by its words, since a limit of 5 s could not tell it from a busy machine.
 
 **Limits.** An empty machine that has its replacement's own name cannot be told from that replacement with a lost disk.

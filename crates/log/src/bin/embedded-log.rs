@@ -10,5 +10,8 @@ struct Arguments {
 }
 
 fn main() -> anyhow::Result<()> {
+    if let Some(path) = std::env::var_os("EMBEDDED_LOG_OUTPUT") {
+        tracing_subscriber::fmt().with_writer(std::fs::File::create(path)?).init();
+    }
     serve(Arguments::parse().server)
 }

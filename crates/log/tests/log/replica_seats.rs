@@ -204,8 +204,17 @@ async fn gets_its_seat_after_an_upgrade(mut replicas: Replicas, planned: String)
     replicas.await_health().await;
     replicas.lose_disk(1).await;
     let holder = std::mem::replace(&mut replicas.addresses[1], planned);
-    replicas.run(1);
-    if timeout(Duration::from_secs(5), replicas.await_health()).await.is_err() {
+    let output = replicas.run_with_output(1);
+    let refusal = async {
+        while !fs::read_to_string(&output).is_ok_and(|it| it.contains("with --replaces")) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let is_refused = tokio::select! {
+        _ = replicas.await_health() => false,
+        () = refusal => true,
+    };
+    if is_refused {
         replicas.kill(1).await;
         replicas.run_with(1, &["--replaces", &holder]);
         replicas.await_health().await;

@@ -74,12 +74,25 @@ impl Replicas {
     }
 
     pub(crate) fn run_with(&mut self, number: usize, options: &[&str]) {
+        self.servers[number] = Some(self.command(number).args(options).spawn().unwrap());
+    }
+
+    /// Returns the file to which it logs.
+    pub(crate) fn run_with_output(&mut self, number: usize) -> PathBuf {
+        let output = self.machine(number).join("output");
+        let server = self.command(number).env("EMBEDDED_LOG_OUTPUT", &output).spawn().unwrap();
+        self.servers[number] = Some(server);
+        output
+    }
+
+    fn command(&self, number: usize) -> Command {
         let mut server = freezable(env!("CARGO_BIN_EXE_embedded-log"));
         server.args(["--listen", &self.addresses[number], "--replicas", &self.addresses.join(",")]);
-        server.arg("--dir").arg(self.folder(number)).args(options);
+        server.arg("--dir").arg(self.folder(number));
         server.env("LD_PRELOAD", self.dir.path().join("faults.so"));
         server.env("FAULTS", self.machine(number));
-        self.servers[number] = Some(server.kill_on_drop(true).spawn().unwrap());
+        server.kill_on_drop(true);
+        server
     }
 
     /// Three replicas that reach each other, and are reached, only through `link`.

@@ -141,25 +141,32 @@ async fn expired_events_do_not_return_when_their_topic_gives_up_its_place() -> R
     let (_dir, cluster, client) = start(&["--workers", "1"])?;
     let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
     let log = &*epochwright_log::connect(&log).await?;
-    check_out(&client, 0..1).await;
-    assert!(!read(&client, "charges", None).await?.is_empty());
-    // Worker 0 looks at a new topic at once, and then not for a minute.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    for order in 0.. {
+        check_out(&client, order..order + 1).await;
+        assert!(!read(&client, "charges", None).await?.is_empty());
+        // Worker 0 looks at a new topic at once, and then not for a minute. If it trims this one, start over.
+        tokio::time::sleep(Duration::from_secs(1)).await;
 
-    // This is what a worker leaves that stops between dropping the events and trimming the log.
-    eventually("the events have expired", async || {
-        let (ledger, bounds) = (ledger(log).await, log.topics().bounds("charges").await.unwrap());
-        let Some(mut record) = ledger.get("charges").cloned() else { return false };
-        ledger.age(&mut record, &bounds, None);
-        ledger.age(&mut record, &bounds, Some(Duration::ZERO));
-        record.starts = bounds.iter().map(|kept| (kept.end, None)).collect();
-        if ledger.get("charges") == Some(&record) {
-            return true;
+        // This is what a worker leaves that stops between dropping the events and trimming the log.
+        eventually("the events have expired", async || {
+            let (ledger, bounds) =
+                (ledger(log).await, log.topics().bounds("charges").await.unwrap());
+            let Some(mut record) = ledger.get("charges").cloned() else { return false };
+            ledger.age(&mut record, &bounds, None);
+            ledger.age(&mut record, &bounds, Some(Duration::ZERO));
+            record.starts = bounds.iter().map(|kept| (kept.end, None)).collect();
+            if ledger.get("charges") == Some(&record) {
+                return true;
+            }
+            propose(log, ledger.change("charges", Some(record))).await;
+            false
+        })
+        .await;
+        if log.topics().bounds("charges").await?.iter().any(|kept| !kept.is_empty()) {
+            break;
         }
-        propose(log, ledger.change("charges", Some(record))).await;
-        false
-    })
-    .await;
+        assert!(order < 10, "the log never kept the expired events");
+    }
     let is_empty = async || read(&client, "charges", None).await.is_ok_and(|it| it.is_empty());
     eventually("the gateway knows that", is_empty).await;
 
