@@ -72,3 +72,24 @@ So the largest single cost is comparing the modules after each function, at 13%,
 
 On a busy machine, two workers also ran `all-buy` at 10,000 a second for 12 s, with its set-up. Their engines' threads took 12.1 and 12.2 s under fb3f8a36, and 13.7 s twice under 76318a91.
 That is 13% more in all, so the CPU time of functions does not explain a peak that is 27% lower. We did not measure the peak again. The mirrors' uploads compete for the same cores there, and were not tested.
+
+## At the end of the fixes
+
+Commit 75740450 ran in the same way, and every run passed its check. Each `all-buy` followed the sale on the same cluster. The store's size is that of its folder when the sale's check had ended.
+
+| cluster and load | figure | fb3f8a36 | 75740450 |
+|---|---|---|---|
+| the Rust sale | p50, ms | 9.5, 9.6, 9.6 | 11.0, 11.3, 10.0 |
+| | p99, ms | 23.1, 19.6, 23.3 | 18.9, 21.7, 19.6 |
+| | the store just afterwards, MiB | 846, 808, 850 | 1,252, 1,282, 1,247 |
+| Rust's `all-buy` | thousand commits a second | 615, 653, 669 | 657, 621, 671 |
+| the sale on three log replicas and Ceph | p50, ms | 11.3, 13.3, 12.9 | 16.2, 15.1, 13.6 |
+| | p99, ms | 45.1, 32.3, 37.8 | 40.5, 35.2, 37.9 |
+| the Python sale | p50, ms | 12.1, 16.1, 11.0 | 17.9, 15.5, 14.1 |
+| | p99, ms | 17.6, 25.0, 15.9 | 28.1, 22.4, 19.7 |
+| Python's `all-buy` | thousand commits a second | 270, 261, 283 | 192, 219, 221 |
+| | p99, ms | 429, 374, 195 | 293, 346, 429 |
+
+The median call in Rust takes 14 to 17% longer, and its peak is unchanged. Python's peak is 19% lower, and its median is 28% higher, though within fb3f8a36's range.
+The host was busy during each commit's second run, and during 75740450's first. Python's peak and the store's size are as they were at a4121090. They only look better because fb3f8a36 did worse on this machine.
+Later repairs of Python's second run ([W126](W126.md) to [W130](W130.md)) were not timed.
