@@ -8,8 +8,13 @@ use crate::frame::Frame;
 #[inline]
 #[track_caller]
 pub fn checked_cast<S, T>(operand: S, cast: impl FnOnce(S) -> T) -> T {
-    let given = whole(&operand);
-    let result = cast(operand);
+    compared(whole(&operand), cast(operand))
+}
+
+/// The result of a cast, if it is the number that was given or either is no integer.
+#[inline]
+#[track_caller]
+pub fn compared<T>(given: Option<(bool, u128)>, result: T) -> T {
     if let (Some(given @ (is_negative, size)), Some(got)) = (given, whole(&result))
         && given != got
         && !Frame::replays_earlier_release()
@@ -38,7 +43,7 @@ pub fn checked_if_negative<S, T>(operand: S, cast: impl FnOnce(S) -> T) -> T {
 /// and `as _` may coerce one.
 #[inline(always)]
 #[allow(unsafe_code)]
-fn whole<T>(value: &T) -> Option<(bool, u128)> {
+pub fn whole<T>(value: &T) -> Option<(bool, u128)> {
     macro_rules! find {
         ($wide:ty: $($type:ty)+) => {
             None$(.or_else(|| {

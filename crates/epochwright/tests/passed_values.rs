@@ -223,3 +223,40 @@ fn a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_cha
         assert_eq!(kit.entity::<Show>("a").count_fixed(flat(fans)), Ok(2));
     }
 }
+
+/// A known issue: see journal/bugs/B67.md.
+#[test]
+#[should_panic = "a gateway would sort"]
+fn a_flattened_map_with_a_fixed_hasher_may_have_a_key_that_names_an_outer_member() {
+    use std::collections::HashMap;
+    use std::hash::{BuildHasherDefault, DefaultHasher};
+
+    #[derive(serde::Serialize, serde::Deserialize, PartialEq)]
+    pub struct Extras {
+        #[serde(flatten)]
+        counts: HashMap<String, u8, BuildHasherDefault<DefaultHasher>>,
+    }
+
+    #[derive(serde::Serialize, serde::Deserialize, PartialEq)]
+    pub struct Order {
+        id: u8,
+        extras: Extras,
+    }
+
+    #[entity]
+    pub struct Show;
+
+    #[functions]
+    impl Show {
+        pub fn count(&self, order: Order) -> usize {
+            order.extras.counts.len()
+        }
+    }
+
+    let kit = Kit::new(application!(Show));
+    for other in 0..100 {
+        let counts = [("id".to_owned(), 1), (format!("a{other}"), 2)].into_iter().collect();
+        let order = Order { id: 1, extras: Extras { counts } };
+        assert_eq!(kit.entity::<Show>("a").count(order), Ok(2));
+    }
+}

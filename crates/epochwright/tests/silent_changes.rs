@@ -12,6 +12,10 @@ type Cents = u32;
 const SLOTS: u64 = 2;
 static IS_CLOSED: AtomicBool = AtomicBool::new(false);
 
+fn add_dot(out: &mut dyn std::fmt::Write) {
+    out.write_char('.').unwrap();
+}
+
 fn unsigned(amount: i64) -> u64 {
     amount as u64
 }
@@ -266,6 +270,18 @@ impl Till {
             22 => self.total = (((drawn & 63) + 100) / amount) as u64,
             23 if amount < 0 => self.total = -(drawn & 63 | 1) as u64,
             24 => self.total = (amount as u64 + 3) & !3,
+            25 => {
+                self.total =
+                    u8::try_from(0u32).map(|_| amount).map_err(|_| 3 & drawn).unwrap() as u64
+            }
+            26 => {
+                self.total = if let Some(due) = seats.first().map(|_| amount) {
+                    due as u64
+                } else {
+                    amount as u64
+                }
+            }
+            27 => self.total = amount as _,
             _ => {
                 if amount == 0 {
                     due = drawn;
@@ -308,6 +324,16 @@ impl Till {
                 };
                 chosen as u32
             }
+            5 => {
+                let hash_code = number as i32;
+                (hash_code as usize % 16) as u32
+            }
+            6 => {
+                let roll = (number != 0).then(|| self.random() | 1 << 40);
+                if let Some(roll) = roll { roll as u32 } else { 0 }
+            }
+            7 => u128::from(unsigned(number).rotate_left(1)) as u32,
+            8 => mixed.wrapping_mul(1 << 40).unsigned_abs() as u32,
             _ => match self.random() | 1 << 40 {
                 0 => 1,
                 roll => roll as u32,
@@ -322,6 +348,25 @@ impl Till {
         let back = Box::new(names.iter().rev());
         let back: Box<dyn Iterator<Item = &String>> = back as _;
         ((|it| it.len()) as Rule)(&all[1].to_string()) + back.count()
+    }
+
+    pub fn write_twice(&self) -> String {
+        let mut text = String::new();
+        let out = &mut text;
+        add_dot(out as _);
+        add_dot(out as _);
+        text
+    }
+
+    pub fn refund(&self) -> u64 {
+        const REFUND: i64 = -5;
+        REFUND as u64
+    }
+
+    pub fn last_roll(&self) -> u32 {
+        let mut rolls = Vec::new();
+        rolls.extend([self.random() | 1 << 40]);
+        rolls[0] as u32
     }
 
     pub fn pay_or_draw(&mut self, cents: Option<u64>) -> u32 {
@@ -495,7 +540,7 @@ fn bits_nearby_do_not_turn_off_the_check_of_a_cast() {
 fn bits_on_another_path_do_not_turn_off_the_check_of_a_cast() {
     let kit = Kit::new(application!(Till));
     let add = |way, amount| kit.entity::<Till>("a").add_on_a_path(way, amount).is_ok();
-    assert_eq!(Vec::from_iter((0..26).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
+    assert_eq!(Vec::from_iter((0..29).filter(|way| !add(*way, 5) || add(*way, -5))), [0u8; 0]);
 }
 
 #[test]
@@ -508,13 +553,28 @@ fn a_hash_may_be_built_in_a_loop_and_from_negative_numbers() {
 fn negative_bits_and_hashes_of_other_names_may_be_cut_off() {
     let kit = Kit::new(application!(Till));
     let aborts = |way: &u8| kit.entity::<Till>("a").fold_up(*way, -5).is_err();
-    assert_eq!(Vec::from_iter((0..6).filter(aborts)), [0u8; 0]);
+    assert_eq!(Vec::from_iter((0..10).filter(aborts)), [0u8; 0]);
 }
 
 #[test]
 fn a_cast_of_a_borrow_or_a_closure_compiles() {
     let kit = Kit::new(application!(Till));
     assert_eq!(kit.entity::<Till>("a").coerce(vec!["amy".into()]), Ok(4));
+    assert_eq!(kit.entity::<Till>("a").write_twice(), Ok("..".into()));
+}
+
+/// A known issue: see journal/bugs/W132.md.
+#[test]
+#[should_panic = "it committed"]
+fn a_negative_constant_aborts_too() {
+    Kit::new(application!(Till)).entity::<Till>("a").refund().expect_err("it committed");
+}
+
+/// A known issue: see journal/bugs/B66.md.
+#[test]
+#[should_panic = "it aborted"]
+fn a_random_number_may_be_cut_off_after_it_was_in_a_collection() {
+    Kit::new(application!(Till)).entity::<Till>("a").last_roll().expect("it aborted");
 }
 
 /// A known issue: see journal/bugs/W113.md.

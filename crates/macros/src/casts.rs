@@ -25,7 +25,7 @@ const SOURCE_WORDS: [&str; 3] = ["random", "hash", "digest"];
 const MAPPINGS: [&str; 7] = ["with", "map", "fold", "reduce", "scan", "then", "else"];
 /// A method whose name begins with one of these words gives its receiver's bits.
 const KEEPING: &str = "as clone cloned collect copied expect filter finalize first get into iter \
-    last next ok or rev reverse skip swap take to unwrap";
+    last next ok or rev reverse skip swap take to unsigned unwrap";
 
 pub(crate) fn check(body: &mut syn::Block) {
     Casts { rewrites: true, ..Casts::default() }.visit_block_mut(body);
@@ -144,11 +144,16 @@ impl Casts {
                 let all = it.elems.iter().map(|it| self.content(it)).fold(Constant, Content::or);
                 if all.has_bits() { all } else { Number }
             }
+            Expr::Call(it) if text(&it.func).ends_with("::from") && it.args.len() == 1 => {
+                self.passed_on(&it.args[0])
+            }
             Expr::Call(it) => bits_if(
                 matches!(&*it.func, Expr::Path(it) if it.path.segments.iter().any(|it| is_source(&it.ident))),
             ),
             Expr::Path(_) | Expr::Field(_) => {
                 let name = text(expression);
+                let name =
+                    name.strip_suffix("_code").filter(|it| it.ends_with("hash")).unwrap_or(&name);
                 let mut words = name.rsplit([':', '.']).take(1).flat_map(|it| it.rsplit('_'));
                 match (words.position(is_source_word), self.known.get(expression)) {
                     (Some(0), _) => Bits,
@@ -193,7 +198,8 @@ impl Casts {
             Expr::Closure(it) => {
                 let early =
                     if mentions(it, "return") { Content::Number } else { Content::Constant };
-                has(&MAPPINGS).then(|| self.inside(&it.inputs).passed_on(&it.body).or(early))
+                (has(&MAPPINGS) && !has(&["err"]))
+                    .then(|| self.inside(&it.inputs).passed_on(&it.body).or(early))
             }
             default => has(&["or", "fold"]).then(|| self.content(default)),
         });
@@ -322,6 +328,11 @@ impl Casts {
             (Pat::Ident(it), _) => vec![(it.ident.to_string(), self.content(value))],
             (Pat::Reference(it), _) => self.parts(&it.pat, value),
             (Pat::Type(it), _) => self.parts(&it.pat, value),
+            (Pat::TupleStruct(it), _) if it.path.is_ident("Some") || it.path.is_ident("Ok") => {
+                // It may be a look-up's result, as from `prices_by_hash`.
+                let parts = it.elems.iter().flat_map(|it| self.parts(it, value));
+                parts.map(|(name, it)| (name, it.or(Content::Number))).collect()
+            }
             (Pat::Tuple(patterns), Expr::Tuple(values)) => {
                 let pairs = patterns.elems.iter().zip(&values.elems);
                 pairs.flat_map(|(it, value)| self.parts(it, value)).collect()
@@ -469,6 +480,13 @@ impl VisitMut for Casts {
             return;
         };
         let (span, name) = (as_token.span, Ident::new("operand", Span::mixed_site()));
+        // A variable may hold a `&mut`, which `as _` borrows again and a call would move.
+        if let ("checked_cast", Expr::Path(_), Type::Infer(_)) = (check, &**expr, &**ty) {
+            *expression = syn::parse_quote_spanned! {span=>
+                ::epochwright::glue::compared(::epochwright::glue::whole(&#expr), #expr as _)
+            };
+            return;
+        }
         let check = Ident::new(check, span);
         let operand = if let Expr::Paren(it) = &**expr { &it.expr } else { expr };
         *expression = syn::parse_quote_spanned! {span=>
@@ -522,8 +540,9 @@ impl VisitMut for Casts {
 
     /// Its variables are not yet in scope in its value.
     fn visit_expr_let_mut(&mut self, test: &mut syn::ExprLet) {
+        let parts = self.parts(&test.pat, &test.expr);
         self.visit_expr_mut(&mut test.expr);
-        self.visit_pat_mut(&mut test.pat);
+        self.bind(&mut test.pat, parts);
     }
 
     fn visit_local_mut(&mut self, local: &mut syn::Local) {
