@@ -50,7 +50,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L40](L40.md) | `--accept-replay-through` took writes that the version could not read | fixed |
 | [L42](L42.md) | `accept-loss` dropped events that came after the loss | fixed |
 | [L39](L39.md) | A repeated restore passed an old backup off as the newest | fixed |
-| [L41](L41.md) | A change to what was passed through `self` was lost | fixed |
+| [L41](L41.md) | A change to what was passed through `self` was lost | partly fixed |
 | [L44](L44.md) | `--keep-for` removed fresh backups when a standstill ended | fixed |
 | [L43](L43.md) | A change to an `attrs` record that was passed through `self` was lost | fixed |
 | [L45](L45.md) | An accepted replay lost its events | partly fixed |
@@ -427,7 +427,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K40](K40.md) | Input that hangs workers outside a function stops commits | partly fixed |
 | [K41](K41.md) | A starved worker notices an endless loop late | partly fixed |
 | [K42](K42.md) | Nothing commits while a slow function runs | open |
-| [K43](K43.md) | A late checkpoint makes the next one larger | fixed |
+| [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | fixed |
 | [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | fixed |
 | [K46](K46.md) | A failed sync can ruin a Ceph monitor's database | fixed |
