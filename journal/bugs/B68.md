@@ -3,6 +3,7 @@
 **Found** by a review of the fixes for [K11](K11.md), on real processes.
 
 **Seen.** A module's cache of three prices, which is cleared when full, made 20 of 200 calls abort with `not_deterministic`. Under fb3f8a36 all committed.
+Since the fix for [W128](W128.md), one that evicts its oldest entry aborts too, in 2 of 200 calls. One that fetches its missing keys in one call, and counts its hits in a dict, aborted in all 30.
 
 **Cause.** [The second run](../globals.md#counters) starts with the cache that the first has left, so it misses at other places and makes other calls. The cache's size or its integers then differ, as a counter's do.
 The function is doubted on that worker from then on.
