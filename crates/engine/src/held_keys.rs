@@ -4,6 +4,8 @@
 //!
 //! An entity that awaits a continuation has that ID until it is deleted, which proves a deletion. Otherwise the
 //! state shows only that an entity does not exist. That counts too, since an `undo` can start work on an entity that is deleted.
+//!
+//! Timers count only after a proven deletion, since many entities that never existed keep some for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -14,6 +16,7 @@ use crate::model::job::{self, BROKEN, RECORD};
 use crate::model::key::TypeTag;
 use crate::model::row::Row;
 use crate::model::schema_history::fields;
+use crate::model::timer::{TIMERS, Timer};
 use crate::run::Catalog;
 use crate::{Partition, SchemaHistory, Selection};
 
@@ -49,6 +52,10 @@ type Name = (TypeTag, Vec<u8>);
 pub struct HeldKeys {
     holds: BTreeMap<Name, Vec<Hold>>,
     stuck: BTreeSet<Holder>,
+    /// The entities whose timers count.
+    deleted: BTreeSet<Name>,
+    /// By type, when the last of those timers is due.
+    timers: BTreeMap<TypeTag, u64>,
 }
 
 /// Follows the holders of one checkpoint through later ones. Any others are of later deletions.
@@ -59,13 +66,21 @@ struct First {
     holders: BTreeSet<Holder>,
     /// The keys that those can hand on to new work.
     handed_on: BTreeSet<Name>,
+    /// Those of them whose deletion is proven.
+    deleted: BTreeSet<Name>,
 }
 
 impl HolderWatch {
+    /// What to fill from the next checkpoint.
+    pub fn next_keys(&self) -> HeldKeys {
+        let deleted = self.0.as_ref().map(|it| it.deleted.clone()).unwrap_or_default();
+        HeldKeys { deleted, ..HeldKeys::default() }
+    }
+
     /// Those that still hold the keys, and whether each is stuck.
     pub fn left(
         &mut self,
-        HeldKeys { holds, stuck }: HeldKeys,
+        HeldKeys { holds, stuck, .. }: HeldKeys,
         schema: &SchemaHistory,
     ) -> BTreeMap<Holder, bool> {
         // An entity without fields never exists. If it keeps starting work, it must not fail every purge.
@@ -78,6 +93,11 @@ impl HolderWatch {
         let first = self.0.get_or_insert_with(|| First {
             holders: all().map(|(_, hold)| hold.by.clone()).collect(),
             handed_on: all().filter(hands_on).map(|it| it.0.clone()).collect(),
+            deleted: all()
+                .filter(hands_on)
+                .filter(|it| it.1.is_missed)
+                .map(|it| it.0.clone())
+                .collect(),
         });
         let left = all()
             .filter(|(name, it)| first.holders.contains(&it.by) || first.handed_on.contains(name));
@@ -103,14 +123,20 @@ impl HeldKeys {
 
     /// What [`clear`](Self::clear) needs.
     pub fn entities(&self) -> Vec<Selection> {
-        let tags = BTreeSet::from_iter(self.holds.keys().map(|(tag, _)| *tag));
+        let tags = BTreeSet::from_iter(self.holds.keys().chain(&self.deleted).map(|(tag, _)| *tag));
         tags.into_iter().map(Selection::of_type).collect()
     }
 
-    /// Forgets the keys of the entities that have not been deleted.
+    /// Forgets the keys of the entities that have not been deleted, and notes the timers of those that have.
     pub fn clear(&mut self, partition: &Partition) {
         for (key, row) in partition.rows() {
             let name = (key.tag(), seen_key(key.name()).into_owned());
+            if self.deleted.contains(&name) && !row.exists() {
+                for (timer, stored) in row.entries(TIMERS) {
+                    let last = self.timers.entry(key.tag()).or_default();
+                    *last = Timer::decode(stored).due(timer).max(*last);
+                }
+            }
             let Some(holds) = self.holds.get_mut(&name) else { continue };
             let awaited = BTreeSet::from_iter(row.entries(AWAITED).map(|(id, _)| id));
             holds.retain_mut(
@@ -120,6 +146,14 @@ impl HeldKeys {
                 },
             );
         }
+    }
+
+    /// The types whose deleted entities have timers, and when the last is due, in microseconds since 1970.
+    /// A dropped type's timers never run, and a purge erases them.
+    pub fn timers(&self, schema: &SchemaHistory) -> BTreeMap<String, u64> {
+        let live = schema.types.iter().filter(|it| it.is_live());
+        live.filter_map(|it| Some((it.name.clone(), *self.timers.get(&Catalog::tag(&it.stored))?)))
+            .collect()
     }
 
     fn hold(&mut self, entity: &str, key: &[u8], hold: Hold) {
@@ -179,6 +213,16 @@ mod tests {
             let (mut watch, schema) = (HolderWatch::default(), SchemaHistory::default());
             assert_eq!(watch.left(refunding("first", then), &schema).len(), 1);
             assert_eq!(watch.left(refunding("second", None), &schema).len(), left);
+        }
+    }
+
+    #[test]
+    fn timers_are_watched_only_after_a_proven_deletion() {
+        for is_missed in [false, true] {
+            let (mut watch, mut held) = (HolderWatch::default(), refunding("a", Some("refunded")));
+            held.holds.values_mut().flatten().for_each(|hold| hold.is_missed = is_missed);
+            watch.left(held, &SchemaHistory::default());
+            assert_eq!(watch.next_keys().entities().len(), usize::from(is_missed));
         }
     }
 

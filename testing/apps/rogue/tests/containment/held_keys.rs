@@ -68,11 +68,29 @@ fn a_purge_sees_the_work_that_an_undo_starts_while_it_waits() {
     assert!(verdict.contains("still in the job"), "{verdict}");
 }
 
+#[test]
+fn a_purge_sees_the_timer_that_an_undo_sets_while_it_waits() {
+    let verdict = verdict_after_undo_of("book");
+    assert!(verdict.contains("still in timers of `member`"), "{verdict}");
+}
+
 /// A known issue: see journal/bugs/W131.md.
 #[test]
 #[should_panic(expected = "the timer was missed")]
-fn a_purge_sees_the_timer_that_an_undo_sets_while_it_waits() {
-    assert!(verdict_after_undo_of("book").contains("still in"), "the timer was missed");
+fn a_purge_sees_the_timer_that_an_undo_has_set_before_it() {
+    let rig = club::start(&[]);
+    call(&rig, "ada", "book");
+    call(&rig, "ada", "leave");
+    let club = || Command::new(env!("CARGO_BIN_EXE_club"));
+    let _runner =
+        Started::by(club().args(["runner", "--gateways", &rig.cluster.manifest().gateways[0]]));
+    eventually("the timer", || {
+        run(&rig, &["export", "--entity", "member", "--timers"]).contains("ada").then_some(())
+    });
+    let mut purge =
+        Started::by(club().args(["purge", "--dir"]).arg(rig.path("")).stderr(Stdio::piped()));
+    let mut lines = BufReader::new(purge.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().contains("timers"), "the timer was missed");
 }
 
 fn verdict_after_undo_of(function: &str) -> String {
