@@ -305,6 +305,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B59](B59.md) | One lost object made a backup read 2,000 times its size | fixed |
 | [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
 | [H107](H107.md) | `upgrade` waits without end if a large value is lost | open |
+| [H108](H108.md) | One lost object stops every later import under a name | open |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
 | [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | open |
 
@@ -383,7 +384,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W107](W107.md) | The second of two records with one ID could win | fixed |
 | [W108](W108.md) | A purge missed the action that an `undo` had started | fixed |
 | [W123](W123.md) | A purge missed the action that followed an `undo`'s action | fixed |
-| [W131](W131.md) | A purge misses the timer that an `undo` sets | open |
+| [W131](W131.md) | A purge misses the timer that an `undo` sets | partly fixed |
 | [W124](W124.md) | A negative amount still wrapped beside bits | fixed |
 | [W125](W125.md) | A flattened `IndexMap` arrived sorted beside a `HashMap` with its keys | fixed |
 | [B61](B61.md) | `as _` on a borrow did not compile in a `#[functions]` block | fixed |

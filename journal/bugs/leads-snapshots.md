@@ -11,6 +11,8 @@
 | Other commands may fail beside themselves. | Nothing found. `examples/larkspur/tests/cluster/overlap.rs` freezes `export`, `purge`, `drain`, `confirm-time` and `import` at each write to the log or a gateway, and runs `credentials`, `token` and `scale` several times at once. It does not cover `accept-loss`, or the commands that make one request to a gateway. |
 | `with_credentials_the_bundled_store_shuts_strangers_out` once failed in its first start. | Not reproduced: 26 such starts with fresh keys, on a loaded machine, all succeeded. The cause is not known. [K22](K22.md) has the likeliest one. |
 | A purge leaves the key of a deleted entity in its stuck job. | Confirmed: [W99](W99.md). |
+| An erasure skips an index's note that is not in memory, so a dropped field's indexed value might survive a purge. | Not reproduced. The walk of the dropped index reads such a note, and the purge waits for it ([W76](W76.md)). A dropped type's notes are removed unread. On real processes, 90 entities had notes of over 400 bytes, and the cluster was restarted after each upgrade. We dropped the field, dropped the type, and took the type back without the field, both with and without another index. Each time the cluster's files, with their blocks unpacked, had all 90 values before the purge and none after it. |
+| `import` keeps its notes in large values, which have no mirror. | Confirmed: [H108](H108.md). |
 | `purge` can succeed while replies are lost. | By reading, it rightly does. Merged replies that never expire hold nothing to erase, so a purge does not read them. The documents now say "can fail". |
 | An evicted worker logs that compaction skips an object, although nothing is lost. | Not reproduced. By reading, the next view has cleaned that object away, and only the message is wrong. |
 | A stale recovery's load takes cleaned replies for lost ones. | Not reproduced. Clean-up passes a checkpoint only after a newer one, which needs every member's part, and such a load is cancelled once its worker reads of that. We did not rule it out for a worker that is evicted and cut off meanwhile. It would cost only `retry`. |

@@ -4,8 +4,6 @@ The last independent checks and reviews saw or suspected these. None is confirme
 
 | lead | from |
 |---|---|
-| A purge skips an index's note that is not in memory (`run/erasure.rs` in the engine), so a dropped field's indexed value might survive it. | reading |
-| `import` keeps its notes in large values, which have no mirror. One lost object might stop that import for good. | reading |
 | The sweep of a standby never doubts blank cuts, as a recovery does since [L45](L45.md). | reading |
 | After a restore, the backup guide's "take the oldest" might pick an object of the abandoned history. | reading |
 | An NDJSON row that loses its `id` to another row might run twice. That was before [W117](W117.md). | reading |

@@ -44,11 +44,15 @@ fn a_cluster_recovers_without_its_objects_and_then_without_its_mirrors() {
 
 /// Crashes a cluster that has members with addresses of this length, and removes all objects but the mirrors.
 fn lose_objects(address_bytes: usize) -> Rig {
-    let mut rig = club::start(&[]);
+    let rig = club::start(&[]);
     let joins = ["a", "b", "c"].map(|key| {
         line(key, key, "join", json!({"email": key.repeat(address_bytes), "friend": "bo"}))
     });
     assert!(rig.client.insist(&joins).iter().all(|reply| reply["result"] == 1));
+    restart_with_only_mirrors(rig)
+}
+
+fn restart_with_only_mirrors(mut rig: Rig) -> Rig {
     run(&rig, &["export", "--entity=member"]);
     rig.cluster.kill_everything().unwrap();
     let objects = fs::read_dir(rig.path("store")).unwrap().map(Result::unwrap);
@@ -90,4 +94,20 @@ fn an_entity_whose_indexed_value_is_lost_can_be_deleted() {
 #[should_panic(expected = "is missing")]
 fn an_upgrades_check_needs_no_lost_index_note() {
     run(&lose_objects(250), &["upgrade", "--check"]);
+}
+
+/// A known issue: see journal/bugs/H108.md.
+#[test]
+#[should_panic(expected = "the notes cannot be read")]
+fn an_imports_notes_outlive_a_lost_object() {
+    let page = |function, args| {
+        let mut call = line(function, "march:0", function, args);
+        call["entity"] = "$imports".into();
+        call
+    };
+    let rig = club::start(&[]);
+    let written = rig.client.insist(&[page("write", json!({"text": "7= ".repeat(100)}))]);
+    assert_eq!(written[0]["result"], true);
+    let reply = restart_with_only_mirrors(rig).client.attempt(&[page("read", json!({}))]);
+    assert!(reply.is_some(), "the notes cannot be read");
 }
