@@ -32,3 +32,17 @@ Without the fix its event was lost, and with it the event appeared. That is one 
 
 **Still open** if the option is taken away between the second crash and the next checkpoint, and the replay then agrees. Nothing in the log shows that a view's replay differed, so a whole fix needs a new field in its cuts.
 `nor_does_it_if_the_option_has_been_taken_away` is expected to fail.
+
+## Standbys
+
+**Found** by reading, and then shown by the test below. We did not run it on real processes.
+
+**Seen.** After the two crashes, the first version came back with the option, and one of its workers died before it had published the first run's event. Its standby took over, and the event never appeared.
+
+**Cause.** Only a recovery doubted the blank cuts. A standby follows them too if its version can redo the first run's outputs, and it began before them, as in a cluster that has no checkpoint yet.
+
+**Fix.** The sweep of standbys asks the same question as a recovery, `Context::may_have_diverged`. Without the option nothing changes.
+
+**Test.** `nor_does_a_standby_that_has_followed_the_cuts_of_a_replay_that_differed`, which failed without the fix.
+
+**Limit.** The doubt ends with the next checkpoint. By reading, a standby that has not even reached those cuts by then still believes them. That loses an event only if the standby is also promoted before the event is published.

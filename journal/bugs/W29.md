@@ -15,5 +15,8 @@ So an object of another cluster, or of a copy of this one, is damage like any ot
 
 **Limits.** Nothing in an earlier build's object says who wrote it. Two such objects can be mixed up until compaction has rewritten them.
 
+**After a restore.** A restored cluster counts its views on from the backup's, so it can give an object the name of one that its original backed up later. The backup guide therefore prefers a copy that was made since the restore.
+By reading, a wrong choice gives no wrong answer: that object has another writer's salt, which is the case of a copy in the test above.
+
 **Attacked.** An independent check ran a cluster from a folder of 40d9e87, with kills, a purge, and a flipped bit in every object. It restored a backup of each format and a mixed one, and crashed each restored cluster.
 All 1,500 balances were right every time, and the scrub repaired an object. It only read that no checksum is computed from a name without its salt, in mirrors, backups and repairs. It ran no S3 store.

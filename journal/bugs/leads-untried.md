@@ -4,8 +4,6 @@ The last independent checks and reviews saw or suspected these. None is confirme
 
 | lead | from |
 |---|---|
-| The sweep of a standby never doubts blank cuts, as a recovery does since [L45](L45.md). | reading |
-| After a restore, the backup guide's "take the oldest" might pick an object of the abandoned history. | reading |
 | An NDJSON row that loses its `id` to another row might run twice. That was before [W117](W117.md). | reading |
 | A missed key in a large `defaultdict` might hide an earlier call's change to it. | reading |
 | With serde_json's `preserve_order`, a `Value` that a client sends might arrive sorted. | reading |

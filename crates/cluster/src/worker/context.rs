@@ -82,6 +82,15 @@ impl Context {
         cut.outputs.is_some() && (!self.is_foreign(cut) || may_inherit())
     }
 
+    /// Whether the operator accepts any result of an epoch since the checkpoint that some version would run again.
+    pub(super) fn may_have_diverged(&self) -> bool {
+        let lacks_types =
+            |cut: &Cut| cut.binds_version() && !self.history.log().has_types_of(cut.application);
+        let last = self.settings.accept_replay_through.unwrap_or(0);
+        let mut waived = self.history.cuts(self.history.base() + 1..=last);
+        waived.any(|cut| cut.outputs.is_none() || lacks_types(cut))
+    }
+
     fn is_foreign(&self, cut: &Cut) -> bool {
         cut.application != self.application() && cut.binds_version()
     }

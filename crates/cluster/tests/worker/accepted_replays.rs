@@ -58,6 +58,24 @@ fn nor_does_a_crash_after_a_replay_that_agreed_and_ran_more_calls() {
 }
 
 #[test]
+fn nor_does_a_standby_that_has_followed_the_cuts_of_a_replay_that_differed() {
+    for (dead, heir) in [("a", "b"), ("b", "a")] {
+        let mut world = World::default();
+        run(&mut world, "hold saves events; start a; view a; run 50; call-event r1; run 50");
+        run(&mut world, "kill a; lose-held; release events");
+        world.forget_types();
+        let other = "start a version=2 stride=2 accept-through=1000; view a; run 300";
+        let printed = run(&mut world, &format!("{other}; kill a; lose-held; hold events"));
+        assert!(printed.contains(r#""value":2}"#) && !printed.contains("announces"), "{printed}");
+        run(&mut world, "start a b standbys=true accept-through=1000");
+        run(&mut world, &format!("view a b; run 300; kill {dead}; lose-held; release events"));
+        let printed = run(&mut world, &format!("view {heir}; run 300"));
+        assert!(printed.contains("runs in view 4"), "{printed}");
+        assert!(printed.contains(r#""value":1}"#), "it is lost:\n{printed}");
+    }
+}
+
+#[test]
 fn the_events_are_not_published_again_once_a_checkpoint_follows_them() {
     let mut world = after_the_crash();
     differ_and_crash(&mut world);

@@ -62,14 +62,6 @@ fn last_to_redo(cx: &Context, epoch: Epoch) -> Epoch {
     last.map_or(epoch, |cut| cut.epoch)
 }
 
-/// Whether the operator accepts any result of an epoch since the checkpoint that some version would run again.
-fn may_have_diverged(cx: &Context) -> bool {
-    let lacks_types =
-        |cut: &Cut| cut.binds_version() && !cx.history.log().has_types_of(cut.application);
-    let mut cuts = cx.history.cuts(cx.history.base() + 1..=Epoch::MAX);
-    cuts.any(|cut| cx.is_waived(cut.epoch) && (cut.outputs.is_none() || lacks_types(cut)))
-}
-
 /// Checks, before any replay, that this worker can replay the cuts after the checkpoint.
 fn check_replayable(cx: &Context) -> Result<(), Halt> {
     let (base, shards) = (cx.history.base(), cx.identity.shards);
@@ -136,7 +128,7 @@ impl Recovery {
             stage: Stage::Redoing(target),
             last: cx.history.last_epoch(),
             has_diverged: false,
-            doubts_blank_cuts: may_have_diverged(cx),
+            doubts_blank_cuts: cx.may_have_diverged(),
             deferred: 0,
             began: cx.now.elapsed,
             times,

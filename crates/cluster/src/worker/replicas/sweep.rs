@@ -92,6 +92,7 @@ impl Replicas {
             false => return,
         };
         meter.is_side_work |= is_idle;
+        let doubts_blank_cuts = cx.may_have_diverged();
         let rest = self.all.range_mut(self.sweep.next..);
         for (id, replica) in rest.filter(|(_, replica)| replica.role != Role::Owner) {
             replica.extend_reach(cx);
@@ -100,7 +101,7 @@ impl Replicas {
                     self.sweep.next = *id;
                     return;
                 }
-                self.checks.add(replica.apply(&cx.history, &mut room, false));
+                self.checks.add(replica.apply(&cx.history, &mut room, doubts_blank_cuts));
             }
         }
         // The first replicas have not seen what arrived during the sweep.

@@ -200,6 +200,18 @@ impl World {
         }
     }
 
+    /// Makes the cuts so far look like those of a release that recorded types only with a checkpoint.
+    pub(crate) fn forget_types(&mut self) {
+        self.decided = Default::default();
+        for (offset, bytes) in (0..).zip(&mut self.control.records) {
+            if let ControlRecord::Cut(mut cut) = ControlRecord::decode(bytes).unwrap() {
+                cut.schema = None;
+                *bytes = ControlRecord::Cut(cut).encode().into();
+            }
+            assert!(self.decided.accept(offset, &ControlRecord::decode(bytes).unwrap()));
+        }
+    }
+
     pub(super) fn append_with(&mut self, record: Bytes, attachment: &[Bytes]) {
         self.attachments.insert(self.control.records.len() as u64, attachment.concat().into());
         self.append(record);
