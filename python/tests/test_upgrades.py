@@ -1,6 +1,7 @@
 """Chains of versions on one running cluster."""
 
 import copy
+import random
 from pathlib import Path
 from typing import Any
 
@@ -237,3 +238,23 @@ def test_a_sorted_map_is_checked_and_converted_by_entry(tmp_path: Path) -> None:
         purse.do(code="self.funds[2] = 5")
         purse.do(code="assert self.funds.all().ascending(9) == [(1, 500), (2, 5)]")
         versions.refuse(first, "a later version has converted it")
+
+
+def test_an_upgrade_stops_and_names_a_lost_large_value(tmp_path: Path) -> None:
+    versions, text = Versions(tmp_path), random.Random(0).randbytes(1000).hex()
+    first, second = versions.make("text: str = ''"), versions.make("text: str = ''; more: int = 0")
+    with up(first, versions.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("purse", "ada").do(code=f"self.text = {text!r}")
+        # The check waits for a checkpoint that has the value.
+        assert run("upgrade", second, "--check", "--dir", versions.data).returncode == 0
+    objects = (versions.data / "store").glob("v*")
+    lost = [file for file in objects if text[:16].encode() in file.read_bytes()]
+    assert lost
+    for file in lost:
+        file.unlink()
+    with up(first, versions.data) as cluster, Client(cluster.gateways) as client:
+        refused = run("upgrade", second, "--dir", versions.data)
+        assert refused.returncode != 0
+        assert "nothing was changed" in refused.stderr
+        assert any(file.name in refused.stderr for file in lost)
+        client.entity("purse", "bob").do(code="assert not hasattr(self, 'more')")

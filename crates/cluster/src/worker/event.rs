@@ -150,6 +150,8 @@ pub enum Event {
     LoadFailed {
         ticket: LoadTicket,
         detail: String,
+        /// It is known that clean-up is not the cause. Only a load with a check finds that out.
+        is_lost: bool,
     },
     /// A `Check` has passed.
     Checked,

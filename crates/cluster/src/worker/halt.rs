@@ -45,6 +45,12 @@ pub enum Halt {
     Unreadable(#[from] Unreadable),
 
     #[error(
+        "this version cannot check the stored state: {0}. See \"Damaged data\" in \
+         docs/operations/troubleshooting.md, and then upgrade again"
+    )]
+    Uncheckable(String),
+
+    #[error(
         "the input log has {found} shards, but the cuts in its control log have {logged}. Give \
          the log the number of shards that it was created with"
     )]
@@ -96,6 +102,7 @@ impl Halt {
         matches!(
             self,
             Self::Unreadable(_)
+                | Self::Uncheckable(_)
                 | Self::ReplayOfOtherVersion { .. }
                 | Self::DivergedFromEarlierRelease { .. }
         )

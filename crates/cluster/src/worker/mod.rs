@@ -239,6 +239,11 @@ impl Worker {
         }
     }
 
+    /// The epoch of the last checkpoint whose announcement it has read, or 0.
+    pub fn newest_checkpoint(&self) -> Epoch {
+        self.context.history.base()
+    }
+
     /// The fingerprint of the current intent, if this worker is ready for it.
     fn prepared(&self) -> Option<u64> {
         // It could not enter the view before the listing ends, and all calls would wait.

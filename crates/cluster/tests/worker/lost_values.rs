@@ -3,9 +3,7 @@
 use crate::accepted_replays::run;
 use crate::world::World;
 
-/// A known issue: see `journal/bugs/H107.md`.
 #[test]
-#[should_panic(expected = "it keeps waiting")]
 fn a_new_version_stops_if_one_checkpoint_after_another_cannot_be_checked() {
     let mut world = World::default();
     run(&mut world, "start a; view a; call r1; run 100; start b version=2; run; hold loads");

@@ -1,4 +1,4 @@
-//! Asks the log whether a view is over, for a task that has found objects missing.
+//! Asks the log whether a view is over, or which checkpoint is the newest, for a task that has found objects missing.
 //!
 //! A worker that wakes from a pause may hear from the store before it hears from the log. By then a later view may
 //! have deleted those objects, and rightly so.
@@ -8,30 +8,44 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use epochwright_cluster::{Condition, TUNING, ViewNumber};
+use epochwright_engine::Epoch;
 use epochwright_log::{Log, Stream};
 use tokio::time::{sleep, timeout};
 
 pub(super) struct ViewCheck {
     log: Arc<dyn Log>,
-    /// The newest view that the worker has read, and how far it has read the control log.
+    /// The newest view and checkpoint that the worker has read, and how far it has read the control log.
     view: AtomicU64,
+    checkpoint: AtomicU64,
     read: AtomicU64,
 }
 
 impl ViewCheck {
     pub(super) fn new(log: Arc<dyn Log>) -> Arc<Self> {
-        Arc::new(Self { log, view: 0.into(), read: 0.into() })
+        Arc::new(Self { log, view: 0.into(), checkpoint: 0.into(), read: 0.into() })
     }
 
-    pub(super) fn note(&self, condition: &Condition) {
+    pub(super) fn note(&self, condition: &Condition, checkpoint: Epoch) {
         if let Some(read) = condition.read {
             self.view.store(condition.view, Release);
+            self.checkpoint.store(checkpoint, Release);
             self.read.store(read, Release);
         }
     }
 
     /// It is false if the log does not answer in time, since a real loss must be reported.
     pub(super) async fn is_over(&self, view: ViewNumber) -> bool {
+        self.catch_up().await;
+        self.view.load(Acquire) > view
+    }
+
+    /// No checkpoint after this one had been announced before the call. `None` if the log does not answer in time.
+    pub(super) async fn newest_checkpoint(&self) -> Option<Epoch> {
+        self.catch_up().await.then(|| self.checkpoint.load(Acquire))
+    }
+
+    /// Returns whether the worker has read, in time, all that the control log had.
+    async fn catch_up(&self) -> bool {
         let catching_up = async {
             let end = loop {
                 match self.log.bounds(Stream::Control).await {
@@ -43,7 +57,6 @@ impl ViewCheck {
                 sleep(TUNING.detection.pulse / 10).await;
             }
         };
-        _ = timeout(crate::tuning::TUNING.store.view_check_wait, catching_up).await;
-        self.view.load(Acquire) > view
+        timeout(crate::tuning::TUNING.store.view_check_wait, catching_up).await.is_ok()
     }
 }

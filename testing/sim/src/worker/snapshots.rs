@@ -121,7 +121,9 @@ impl StoreTasks {
                 host.tell(match persist(&host, load).await {
                     Ok(partitions) => Event::Loaded { ticket, partitions },
                     Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
-                    Err(error) => Event::LoadFailed { ticket, detail: error.to_string() },
+                    Err(error) => {
+                        Event::LoadFailed { ticket, detail: error.to_string(), is_lost: false }
+                    }
                 });
             });
         }
@@ -169,7 +171,7 @@ impl StoreTasks {
                 failed => {
                     world.count("loads of standbys that failed");
                     let detail = failed.err().map_or("bad luck".into(), |it| it.to_string());
-                    Event::LoadFailed { ticket, detail }
+                    Event::LoadFailed { ticket, detail, is_lost: false }
                 }
             });
         });

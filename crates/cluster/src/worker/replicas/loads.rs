@@ -115,6 +115,11 @@ impl Replicas {
         self.sweep.wake_by(cx.now.elapsed);
     }
 
+    /// Whether this version needs that load to take over from another.
+    pub(crate) fn is_checking(&self, ticket: LoadTicket) -> bool {
+        self.loads.current == Some(ticket) && self.checks.schema.is_some()
+    }
+
     /// Returns whether the view needs that load.
     pub(crate) fn load_failed(
         &mut self,

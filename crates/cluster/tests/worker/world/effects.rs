@@ -116,7 +116,11 @@ impl World {
                 );
                 let event = match self.restore(&checkpoint, &partitions) {
                     Some(partitions) => Event::Loaded { ticket, partitions },
-                    None => Event::LoadFailed { ticket, detail: "an object is missing".into() },
+                    None => Event::LoadFailed {
+                        ticket,
+                        detail: "an object is missing".into(),
+                        is_lost: true,
+                    },
                 };
                 self.tell(name, event);
             }

@@ -2,6 +2,7 @@
 //! compaction, scrubbing and clean-up.
 
 mod backlog;
+mod losses;
 mod pacer;
 mod probes;
 mod retry;
@@ -26,6 +27,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use self::losses::{Losses, Missed};
 use self::pacer::Pacer;
 use self::retry::Retry;
 use self::room::Room;
@@ -69,6 +71,7 @@ pub(super) struct Storage {
     /// The worker bounds the number of open fetches.
     fetches: Option<mpsc::UnboundedSender<Fetch>>,
     loads: Vec<Task>,
+    losses: Losses,
     /// Tells the clean-up task which checkpoints to keep.
     clean: Option<watch::Sender<(Checkpoint, Vec<Checkpoint>)>>,
     audit: Option<Task>,
@@ -108,6 +111,7 @@ impl Storage {
             lookups,
             fetches,
             loads,
+            losses: Losses::default(),
             clean,
             audit: None,
         }
@@ -236,31 +240,50 @@ impl Storage {
         counter: ProgressCounter,
     ) {
         let check = schema.map(|it| with_progress(check_of(&self.application, it), &counter));
-        let (mut snapshots, retry) = (self.snapshots.clone(), self.retry);
-        snapshots.snapshots = match rate {
-            Some(rate) => snapshots.snapshots.through(|store| PacedStore::new(store, rate)),
-            None => snapshots.snapshots.through(Sceptical).recovering(),
+        let (snapshots, retry) = (self.snapshots.clone(), self.retry);
+        let (losses, view_check) = (self.losses.clone(), Arc::clone(&self.view_check));
+        let paced = move |mut all: VerifiedSnapshots| {
+            all.snapshots = match rate {
+                Some(rate) => all.snapshots.through(|store| PacedStore::new(store, rate)),
+                None => all.snapshots.through(Sceptical).recovering(),
+            };
+            all
         };
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
             let parts = partitions.chunks(TUNING.store.load_part_partitions).map(<[_]>::to_vec);
-            let load = async |part: Vec<PartitionId>| {
+            let load = async |snapshots: &VerifiedSnapshots, part: &[PartitionId]| {
                 let [loading, checking] = [(); 2].map(|()| LoadProgress::new(&counter));
                 let snapshots = retry.until_available(|| snapshots.get(&from.view)).await?;
                 if let Some(check) = &check {
                     let attempt =
-                        || async { checking.attempt(snapshots).check(&from, &part, check).await };
+                        || async { checking.attempt(snapshots).check(&from, part, check).await };
                     retry.until_available(attempt).await?;
                 }
                 let attempt =
-                    || async { loading.attempt(snapshots).load_without_values(&from, &part).await };
+                    || async { loading.attempt(snapshots).load_without_values(&from, part).await };
                 retry.until_available(attempt).await
             };
-            let tell = async |part| {
-                let event = match load(part).await {
+            let usual = paced(snapshots.clone());
+            let tell = async |part: Vec<PartitionId>| {
+                let (mut loaded, mut is_lost) = (load(&usual, &part).await, false);
+                // A loss ends an upgrade, so one endpoint's word is not enough.
+                if check.is_some() && is_damage(&loaded) {
+                    let (missed, mut watched) = (Missed::default(), snapshots.clone());
+                    watched.snapshots = watched.snapshots.through(|it| missed.watch(Sceptical(it)));
+                    loaded = load(&paced(watched), &part).await;
+                    if is_damage(&loaded)
+                        && let Some(newest) = view_check.newest_checkpoint().await
+                    {
+                        is_lost = losses.judge(&missed, from.epoch, newest);
+                    }
+                }
+                let event = match loaded {
                     Ok(partitions) => Event::Loaded { ticket, partitions },
                     Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
-                    Err(damage) => Event::LoadFailed { ticket, detail: damage.to_string() },
+                    Err(damage) => {
+                        Event::LoadFailed { ticket, detail: damage.to_string(), is_lost }
+                    }
                 };
                 inbox.tell(event).await;
             };
@@ -330,6 +353,10 @@ impl Storage {
         });
         self.clean = Some(request);
     }
+}
+
+fn is_damage<T>(outcome: &Result<T, Error>) -> bool {
+    !matches!(outcome, Ok(_) | Err(Error::Unreadable(_)))
 }
 
 /// Returns when the store has a claim, or when it is this member's turn to make one.

@@ -1,0 +1,101 @@
+//! Tells whether an upgrade's load has failed for a loss, or only because clean-up overtook it.
+//!
+//! Clean-up never deletes what the newest checkpoint needs, and no later checkpoint needs a deleted object. So
+//! if an object was already missing while some checkpoint was the newest, clean-up is not why that checkpoint or
+//! a later one lacks it. A failure is a loss if that holds for every object that the load has missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use epochwright_engine::Epoch;
+use epochwright_snapshot::{Error, Listed, ObjectStore, Part};
+use parking_lot::Mutex;
+
+/// For each missing object, the first checkpoint that was the newest after it was missed.
+#[derive(Clone, Default)]
+pub(super) struct Losses(Arc<Mutex<BTreeMap<String, Epoch>>>);
+
+impl Losses {
+    /// Whether a failed load of `checkpoint` shows a loss. The log must have named the `newest` after that failure.
+    pub(super) fn judge(&self, missed: &Missed, checkpoint: Epoch, newest: Epoch) -> bool {
+        let (mut since, missed) = (self.0.lock(), missed.0.lock());
+        let epochs = missed.iter().map(|name| *since.entry(name.clone()).or_insert(newest));
+        epochs.max().is_none_or(|last| last <= checkpoint)
+    }
+}
+
+/// The objects that one load has missed.
+#[derive(Clone, Default)]
+pub(super) struct Missed(Arc<Mutex<BTreeSet<String>>>);
+
+impl Missed {
+    pub(super) fn watch<S: ObjectStore>(&self, store: S) -> Watched<S> {
+        Watched { store, missed: self.clone() }
+    }
+}
+
+pub(super) struct Watched<S> {
+    store: S,
+    missed: Missed,
+}
+
+#[async_trait]
+impl<S: ObjectStore> ObjectStore for Watched<S> {
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        let answer = self.store.get(name, part).await;
+        if let Err(Error::Missing { .. } | Error::Doubted { .. }) = answer {
+            self.missed.0.lock().insert(name.to_owned());
+        }
+        answer
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.store.put(name, bytes).await
+    }
+
+    async fn list(&self) -> Result<Vec<Listed>, Error> {
+        self.store.list().await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Error> {
+        self.store.delete(name).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_snapshot::MemoryStore;
+
+    use super::*;
+
+    async fn missing(names: &[&str]) -> Missed {
+        let missed = Missed::default();
+        let store = missed.watch(MemoryStore::default());
+        for name in names {
+            store.get(name, Part::Last(1)).await.unwrap_err();
+        }
+        missed
+    }
+
+    #[tokio::test]
+    async fn a_load_that_clean_up_may_have_overtaken_shows_no_loss_however_often() {
+        let losses = Losses::default();
+        assert!(!losses.judge(&missing(&["a"]).await, 10, 30));
+        // The worker had yet to read of checkpoint 30 when it began this one.
+        assert!(!losses.judge(&missing(&["a"]).await, 20, 30));
+        assert!(!losses.judge(&missing(&["b"]).await, 30, 40));
+        // Without `c`, the load might have got past the loss of `b`.
+        assert!(!losses.judge(&missing(&["b", "c"]).await, 40, 50));
+    }
+
+    #[tokio::test]
+    async fn an_object_is_lost_if_the_newest_checkpoint_or_a_later_one_needs_it() {
+        let losses = Losses::default();
+        assert!(losses.judge(&missing(&["a"]).await, 10, 10));
+        assert!(!losses.judge(&missing(&["b"]).await, 10, 20));
+        assert!(losses.judge(&missing(&["a", "b"]).await, 20, 30));
+        assert!(losses.judge(&missing(&[]).await, 10, 30), "clean-up damages no object");
+    }
+}
