@@ -395,6 +395,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | partly fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
 | [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
+| [W134](W134.md) | A clock that jumps just after `confirm-time` is believed | open |
 | [W117](W117.md) | `import` ran a renumbered row twice if its ID was also its key | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |

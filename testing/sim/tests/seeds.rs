@@ -441,3 +441,10 @@ fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
 fn a_record_for_each_member_is_read_in_time_by_epochs_of_one_record() {
     assert_eq!(epochwright_sim::indexes(188, false).failure, None);
 }
+
+/// A known issue: see `journal/bugs/W134.md`.
+#[test]
+#[should_panic(expected = "a minority of clocks moved the time")]
+fn a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time() {
+    assert_eq!(epochwright_sim::additions(17_180_496_321, false).failure, None);
+}
