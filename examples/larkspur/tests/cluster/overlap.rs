@@ -314,6 +314,38 @@ fn frozen_imports_of_two_forms_of_a_file_run_only_one_of_them() {
 }
 
 #[test]
+fn a_frozen_import_takes_no_id_that_a_rival_has_withdrawn_for_a_row_that_ran() {
+    /// By then an import has noted its IDs, and has not sent its last row.
+    const UNTIL_NOTED: usize = 4;
+    let (dir, cluster) = start(OPTIONS);
+    let (client, gateway) = (Client::of(&cluster, 0), &cluster.manifest().gateways[0]);
+    let target = gateway.split_once("://").unwrap().1;
+    for allowed in 0.. {
+        let import = |amount: u32| {
+            let file = dir.path().join(format!("{allowed}-{amount}.csv"));
+            fs::write(&file, format!("key,amount\nk{allowed},1\nk{allowed},{amount}\n")).unwrap();
+            let call = "--entity wallet --function deposit";
+            format!("import {} --name n{allowed} {call} --gateways {gateway}", file.display())
+        };
+        let [mut first, mut second] = [(); 2].map(|()| Frozen(Vec::new(), Arc::default()));
+        first.add(&import(10), target, UNTIL_NOTED..UNTIL_NOTED + 1);
+        let edited = import(100);
+        let is_last = second.add(&edited, target, allowed..allowed + 1);
+        let third = Run::of(&edited).finish();
+        let [second, first] = [second, first].map(|it| it.finish().remove(0));
+        let wallet =
+            client.commit(&format!("get-{allowed}"), &format!("wallet/k{allowed}/get"), "");
+        let outcome =
+            (wallet["balance"].as_u64().unwrap(), first.is_ok(), second.is_ok(), third.is_ok());
+        let right = [(11, true, false, false), (101, false, true, true)];
+        assert!(right.contains(&outcome), "at write {allowed}: {outcome:?} {second:?} {third:?}");
+        if is_last {
+            return assert!(allowed > 2);
+        }
+    }
+}
+
+#[test]
 fn commands_that_change_a_folder_lose_nothing_when_they_run_at_once() {
     let at_once = |all: Vec<String>| {
         let runs = Vec::from_iter(all.iter().map(|it| Run::of(it)));

@@ -85,13 +85,14 @@ impl History {
         Self { client, job, pages: 0, noted, listed, own, aborted }
     }
 
-    /// Reads the notes that are new.
-    pub(super) async fn catch_up(&mut self) -> anyhow::Result<()> {
+    /// Reads the notes that are new, and returns whether there were any.
+    pub(super) async fn catch_up(&mut self) -> anyhow::Result<bool> {
+        let known = self.pages;
         loop {
             let read = self.on_next_page(imports::READ, json!({}))?.into_read();
             let text: String = patiently(|| self.client.send(read.clone())).await?.into_result()?;
             if text.is_empty() {
-                return Ok(());
+                return Ok(self.pages > known);
             }
             self.take_page(&text)?;
         }

@@ -111,6 +111,10 @@ impl Plan {
         }
         let finished = history.used(own_ids).await?;
         if halt.is_some() {
+            // An ID that another run has meanwhile withdrawn and used up looks like a row that ran.
+            if history.catch_up().await? {
+                return Ok(None);
+            }
             let used = history.used(rows.iter().filter_map(Entry::id)).await?;
             for row in &mut rows {
                 row.number = row.id().filter(|it| used.contains(it)).map(|it| it.number);
