@@ -210,7 +210,6 @@ fn list(addresses: &[SocketAddr]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
     use std::process::Command;
 
     use clap::Parser;
@@ -232,18 +231,17 @@ mod tests {
 
     /// The command line of a worker whose program prints this `help`.
     fn worker_command(help: &str) -> Vec<String> {
-        let (dir, taken) =
-            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let dir = tempfile::tempdir().unwrap();
         let launcher = dir.path().join("launcher");
         // A file that this process had written could still be open in a child of another thread.
         let script = "#!/bin/sh\necho '{\"tools\":\"/tools\",\"store\":\"s3://store\"}'";
         let mut write = Command::new("sh");
         write.args(["-c", r#"echo "$0" >"$1" && chmod +x "$1""#, script]).arg(&launcher);
         assert!(write.status().unwrap().success());
-        let port = format!("--port={}", taken.local_addr().unwrap().port());
+        // Among the ports of outgoing connections, a busy machine has no ten free ones in a row.
+        let port = "--port=10700";
         let launcher = format!("--launcher={}", launcher.display());
-        let Up::Up(args) =
-            Arguments::parse_from(["app", "up", "--replicated", &port, &launcher]).up;
+        let Up::Up(args) = Arguments::parse_from(["app", "up", "--replicated", port, &launcher]).up;
         let arguments = ["-c", &format!("echo {help}")].map(String::from).into();
         let program = Program { path: "sh".into(), arguments };
         let mut builder = TopologyBuilder::new(&args, dir.path(), program).unwrap();
