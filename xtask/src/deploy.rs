@@ -14,8 +14,20 @@ const STORE: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
 /// The receiver of traces. This module has Jaeger 2, which is built on the OpenTelemetry Collector.
 const JAEGER: &str = "github.com/jaegertracing/jaeger/cmd/jaeger@v1.75.0";
 
-pub(crate) fn test() -> anyhow::Result<()> {
+/// Returns the programs' folders. The first time, Go keeps all cores busy for a minute or more.
+pub(crate) fn install() -> anyhow::Result<[PathBuf; 4]> {
     let tools = tools::default_dir();
+    tools::program("tini", "tini")?;
+    tools::program("ip", "iproute2")?;
+    Ok([
+        go_program(&tools, HELM)?,
+        go_program(&tools, STORE)?,
+        go_program(&tools, JAEGER)?,
+        tools::unpack(&tools, "prometheus", &["prometheus"])?.join("usr/bin"),
+    ])
+}
+
+pub(crate) fn test() -> anyhow::Result<()> {
     let venv = std::path::absolute(".venv-deploy")?;
     if !venv.join("bin/pip").exists() {
         run(Command::new("python3").args(["-m", "venv"]).arg(&venv))?;
@@ -30,17 +42,9 @@ pub(crate) fn test() -> anyhow::Result<()> {
     run(tool("ruff").args(["format", "--check", "deploy"]))?;
     run(tool("ruff").args(["check", "deploy"]))?;
 
-    tools::program("tini", "tini")?;
-    tools::program("ip", "iproute2")?;
-    let folders = [
-        venv.join("bin"),
-        go_program(&tools, HELM)?,
-        go_program(&tools, STORE)?,
-        go_program(&tools, JAEGER)?,
-        tools::unpack(&tools, "prometheus", &["prometheus"])?.join("usr/bin"),
-    ];
+    let folders = [venv.join("bin")].into_iter().chain(install()?);
     let inherited = std::env::var_os("PATH").unwrap_or_default();
-    let path = std::env::join_paths(folders.into_iter().chain(std::env::split_paths(&inherited)))?;
+    let path = std::env::join_paths(folders.chain(std::env::split_paths(&inherited)))?;
 
     let mut isolated = Command::new("unshare");
     if !nix::unistd::geteuid().is_root() {

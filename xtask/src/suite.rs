@@ -7,7 +7,7 @@ use anyhow::ensure;
 use epochwright_infra::{ceph, kafka, tools};
 
 use crate::jobs::{self, Job, Pool};
-use crate::{known_bugs, mutants, programs, python, typescript};
+use crate::{deploy, known_bugs, mutants, programs, python, typescript};
 
 /// Jobs start in the order of the first of these that their names begin with, and others last. Long
 /// jobs come early, so that none is left to run alone at the end. Kafka's tests are the most
@@ -67,6 +67,8 @@ impl Suite {
         let programs = programs::build("");
         installing.map(|it| it.join().expect("installing does not panic")).transpose()?;
         let programs = programs?;
+        // Otherwise the first tests' own syncs would wait behind the gigabytes that the build wrote.
+        nix::unistd::sync();
 
         let xtask = std::env::current_exe()?;
         let task = |pool, name| {
@@ -108,6 +110,7 @@ fn checks_of_text() -> anyhow::Result<Vec<Job>> {
 fn install_tools() -> anyhow::Result<()> {
     kafka::install(&tools::default_dir())?;
     ceph::install(&tools::default_dir())?;
+    deploy::install()?;
     tools::nginx()?;
     tools::program("npm", "npm")?;
     typescript::chromium().map(drop)
