@@ -73,6 +73,16 @@ That left no running feeder to meet a new topic. Two now run on while it is made
 Several tests failed once, and only the last 15 lines of each log were printed before their folders went. The logs are now copied first, and their last warnings are printed too.
 CI once refused a change for a planted bug that no longer applied, near the end of its run. That check, formatting and links now also run before the build. They stop nothing, so that they hide no other failure.
 
+CI then refused a change for the tests of `examples/payments`, and kept only the last 130 lines of its output. Those were the table of jobs, so nothing said which test had failed.
+The error that ends a run now repeats each failed job's last lines.
+
+## Go's builds beside the first tests
+
+That job had begun 5 s into the run, and had passed in four runs of a checkout that was in use. One difference is `xtask deploy`. On a fresh machine it first built Helm, Jaeger and an S3 store with Go,
+on all cores and at the priority of the tests with deadlines, which is just what the pools are meant to prevent. It took 173 s there, and 105 s with the programs at hand.
+They are now installed beside the build of the tests, as Kafka and Ceph are. The build's files are also written to the disk before the first test starts; we did not measure whether that had delayed a test.
+No test changed for this.
+
 ## A needless election over TLS
 
 `conforms_over_tls_and_sasl_and_says_why_it_is_refused` failed in one of two full runs, with "the stream has a new leader", at a load average of about 25.

@@ -15,6 +15,8 @@ use anyhow::ensure;
 /// A slow test runs a cluster, often with Kafka and Ceph, and needs about this many cores to keep
 /// its failure detectors from firing.
 const CORES_PER_SLOT: usize = 6;
+/// How much of a failed job's output is repeated at the end of the run.
+const LAST_LINES: usize = 60;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Pool {
@@ -94,10 +96,23 @@ impl Job {
         let status = crate::without_cargo_variables(&mut self.command).status()?;
         let mut output = std::io::stdout().lock();
         writeln!(output, "\n=== {}: {status} after {:.0?}", self.name, started.elapsed())?;
-        output.write_all(&std::fs::read(log.path())?)?;
-        ensure!(status.success(), "{status}");
+        let printed = std::fs::read(log.path())?;
+        output.write_all(&printed)?;
+        ensure!(status.success(), "{status}{}", last_lines(&printed));
         Ok(())
     }
+}
+
+/// Leaves out the frames of backtraces, which would crowd out the message.
+fn last_lines(printed: &[u8]) -> String {
+    let is_frame = |line: &str| {
+        let number = line.trim_start().split_once(": ").map(|(number, _)| number.parse::<u32>());
+        line.starts_with("  ") && (line.contains("    at ") || number.is_some_and(|it| it.is_ok()))
+    };
+    let printed = String::from_utf8_lossy(printed);
+    let lines = Vec::from_iter(printed.lines().filter(|line| !line.is_empty() && !is_frame(line)));
+    let last = &lines[lines.len().saturating_sub(LAST_LINES)..];
+    last.iter().flat_map(|line| ["\n    ", line]).collect()
 }
 
 /// Keeps the jobs whose names are chosen, and those that they wait for.
@@ -187,5 +202,15 @@ mod tests {
 
         let quiet = Job { needs_quiet: true, ..job("quiet", Pool::Timed, "test -e built") };
         run(vec![quiet, job("build", Pool::Cargo, "sleep 0.1; touch built")]).unwrap();
+    }
+
+    #[test]
+    fn the_error_repeats_why_a_job_failed() {
+        let mut job = Job::new("meant to fail", Pool::Cargo, "sh");
+        let frames = "yes '  12: main\n        at src/main.rs:3' | head -140";
+        job.command.args(["-c", &format!("seq 100; echo the cause >&2; {frames}; exit 1")]);
+        let failure = run(vec![job]).unwrap_err().to_string();
+        assert!(failure.ends_with("\n    100\n    the cause"), "{failure}");
+        assert_eq!(failure.lines().count(), 2 + LAST_LINES);
     }
 }
