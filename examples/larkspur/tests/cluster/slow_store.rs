@@ -36,7 +36,9 @@ impl Site {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let address = first().next().unwrap().option("--store").unwrap().parse().unwrap();
             let folder = epochwright_snapshot::open(&address).unwrap();
-            for listed in folder.list().await.unwrap() {
+            // An upload that the kill has interrupted is listed as `name#n`, and is no object.
+            let all = folder.list().await.unwrap();
+            for listed in all.into_iter().filter(|it| !it.name.contains('#')) {
                 let object = folder.get(&listed.name, Part::Last(listed.bytes)).await.unwrap();
                 s3.put(listed.name, object);
             }
