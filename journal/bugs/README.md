@@ -464,6 +464,8 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U9](U9.md) | Four doubts about the tests | partly fixed |
 | [U10](U10.md) | Commits stop for seconds after the store returns | fixed; one slow run is not explained |
 | [U11](U11.md) | Nothing committed after a second crash | not reproduced on the log that replaced Kafka |
+| [U15](U15.md) | The tests of a slow store failed if their kill interrupted an upload | fixed |
+| [U16](U16.md) | Some of Larkspur's tests assumed that no running worker leaves the view | fixed |
 
 ## What the fixes cost
 

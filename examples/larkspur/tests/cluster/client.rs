@@ -92,14 +92,14 @@ impl Client {
     }
 
     /// The shares of a cluster that must have this many workers by now. A busy machine can get a live
-    /// worker evicted at any time, so if such a worker is missing, this waits until it is back.
+    /// worker evicted or relieved at any time, so if such a worker is missing, this waits until it is back.
     pub(crate) fn shares_of(&self, workers: usize, cluster: &Cluster) -> Vec<u64> {
         let mut is_excused = false;
         eventually("an evicted worker to rejoin", || {
             let members = self.members();
             let is_missing = |name: &String| members.iter().all(|it| it["name"] != *name);
             let count = members.len();
-            is_excused |= count < workers && evicted_alive(cluster).iter().any(is_missing);
+            is_excused |= count < workers && removed_alive(cluster).iter().any(is_missing);
             assert!(
                 count == workers || (count < workers && is_excused),
                 "{members:?} for {workers}"
@@ -113,10 +113,33 @@ fn share(member: &Value) -> u64 {
     member["partitions"].as_u64().unwrap()
 }
 
+/// Asserts that `status` names this worker. As in [`Client::shares_of`], it may have to rejoin first.
+pub(crate) fn assert_in_status(worker: &str, cluster: &Cluster, status: impl Fn() -> String) {
+    eventually("an evicted worker to rejoin", || {
+        let status = status();
+        let is_named = status.contains(worker);
+        let is_excused = || removed_alive(cluster).iter().any(|it| it == worker);
+        assert!(is_named || (status.contains("worker-") && is_excused()), "{status}");
+        is_named.then_some(())
+    });
+}
+
+fn coordinators_logs(cluster: &Cluster) -> String {
+    let coordinators = cluster.manifest().with_role(Role::Coordinator);
+    coordinators.map(|it| fs::read_to_string(&it.log_file).unwrap()).collect()
+}
+
+/// The names of the running workers that a coordinator has evicted or relieved.
+fn removed_alive(cluster: &Cluster) -> Vec<String> {
+    let logs = coordinators_logs(cluster);
+    let reliefs = logs.lines().filter_map(|line| line.split_once(": relieving slow workers: "));
+    let words = reliefs.flat_map(|(_, rest)| rest.split(' ').take_while(|it| !it.contains('=')));
+    words.map(String::from).chain(evicted_alive(cluster)).collect()
+}
+
 /// The names of the workers that a coordinator has evicted although they were running.
 pub(crate) fn evicted_alive(cluster: &Cluster) -> Vec<String> {
-    let coordinators = cluster.manifest().with_role(Role::Coordinator);
-    let logs = String::from_iter(coordinators.map(|it| fs::read_to_string(&it.log_file).unwrap()));
+    let logs = coordinators_logs(cluster);
     let evictions = logs.lines().filter_map(|line| line.split_once(": evicting "));
     let faults = evictions.flat_map(|(_, all)| all.split(')').filter_map(|it| it.split_once(" (")));
     faults.filter(|(_, fault)| *fault != "Dead").map(|(name, _)| name.trim().into()).collect()

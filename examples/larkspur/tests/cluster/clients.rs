@@ -8,6 +8,7 @@ use epochwright_infra::Cluster;
 use larkspur::Wallet;
 use serde_json::{Value, json};
 
+use crate::client::assert_in_status;
 use crate::{LARKSPUR, start};
 
 /// Whether it succeeded, and its standard output.
@@ -40,7 +41,7 @@ fn people_and_programs_can_call_a_cluster() -> Result<(), Box<dyn std::error::Er
         assert_eq!((succeeded, &parse(&reply)["error"]["code"]), (false, &json!("bad_amount")));
     }
     assert_eq!(parse(&run("call wallet bo get --read", &cluster).1)["balance"], 20);
-    assert!(run("status", &cluster).1.contains("worker-1"));
+    assert_in_status("worker-1", &cluster, || run("status", &cluster).1);
     assert_eq!(parse(&run("status --json", &cluster).1)["partitions"], 1024);
 
     let url = format!("{}/v1/openapi.json", cluster.manifest().gateways[0]);

@@ -16,6 +16,7 @@ use reqwest::blocking::Client;
 use reqwest::tls::TlsInfo;
 use reqwest::{Certificate, Method};
 
+use crate::client::assert_in_status;
 use crate::{LARKSPUR, TOOLS, start};
 
 fn run(words: &str) -> Output {
@@ -106,9 +107,8 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
     }
     assert!(cluster.scale(4).unwrap().wait().unwrap().success());
     assert_eq!(cluster.reread().unwrap().with_role(Role::Worker).count(), 4);
-    assert!(
-        String::from_utf8(run(&format!("status {admin}")).stdout).unwrap().contains("worker-3")
-    );
+    let status = || String::from_utf8(run(&format!("status {admin}")).stdout).unwrap();
+    assert_in_status("worker-3", &cluster, status);
     assert!(succeeds(&format!("upgrade --check {on}")));
     sell(&cluster, &ours, Transport::Http2);
 
