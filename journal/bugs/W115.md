@@ -16,5 +16,5 @@ The search is also stricter. `module.member` counts as `from module import membe
 
 **Cost.** One more run for each function and set of changed places, once on each worker. An aborted call's changes stay for more functions, such as those that use `import_module`.
 
-**Limits.** There is no trial beside a thread, after 16 MiB of reads, for a gateway's validators, or after a run of over half a second, which could otherwise exceed `--call-time`.
+**Limits.** There is no trial beside a thread, after 16 MiB of reads, for a gateway's validators, or after a run that has [computed or slept](W138.md) for over half a second, which could otherwise exceed `--call-time`.
 A trial that has passed is not repeated, so it misses another set-up that later changes the very same places. [W118](W118.md) has what it cannot see.

@@ -324,10 +324,10 @@ impl epochwright_engine::Application for Functions {
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let function = self.functions[usize::from(invocation.function.0)].get();
         let run = |py: Python<'_>, scope| {
-            let (mut recording, began) = (Recording::of(scope), Instant::now());
+            let mut recording = Recording::of(scope);
             let mut returned = self.run(py, invocation, &mut recording);
             if !has_mixed_changes() {
-                returned = self.check_changes(py, invocation, &recording, began, returned);
+                returned = self.check_changes(py, invocation, &recording, returned);
             }
             // The engine judges such a call by a later run, which finds the caches filled.
             let is_spoiled = has_mixed_changes() && returned != Err(Stop::Pending);
@@ -396,7 +396,6 @@ impl Functions {
         py: Python<'_>,
         invocation: Invocation<'_>,
         recording: &Recording<'_>,
-        began: Instant,
         returned: Result<Json, Stop>,
     ) -> Result<Json, Stop> {
         let function = self.functions[usize::from(invocation.function.0)].get();
@@ -404,7 +403,8 @@ impl Functions {
         else {
             return returned;
         };
-        let untried = (began.elapsed() < MAX_TRIED_TIME).then(|| untried_changes(py)).flatten();
+        let untried =
+            (recording.time_used() < MAX_TRIED_TIME).then(|| untried_changes(py)).flatten();
         let returned = self.refuse_counting(py, invocation, recording, names, returned);
         if let Some(changes) = untried
             && check_limit().is_ok()

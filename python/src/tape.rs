@@ -7,6 +7,7 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwright_engine::{
     Entries, FieldId, FunctionId, IntegerField, Invocation, Json, Level, Scope, Span, Stop, Stored,
@@ -158,11 +159,18 @@ pub(crate) struct Recording<'a> {
     bytes: usize,
     now: Option<u64>,
     writes: Writes,
+    charged_before: Duration,
 }
 
 impl<'a> Recording<'a> {
     pub(crate) fn of(engine: &'a mut dyn Scope) -> Self {
-        Self { engine, steps: Vec::new(), bytes: 0, now: None, writes: Writes::default() }
+        let (writes, charged_before) = (Writes::default(), engine.time_charged());
+        Self { engine, steps: Vec::new(), bytes: 0, now: None, writes, charged_before }
+    }
+
+    /// What the run has used of its call's time. A pause of the worker adds nothing.
+    pub(crate) fn time_used(&self) -> Duration {
+        self.engine.time_charged().saturating_sub(self.charged_before)
     }
 
     pub(crate) fn replay(&self) -> Option<Replay> {

@@ -78,8 +78,15 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def up(app: Path, folder: Path, *more: str) -> Iterator[Cluster]:
-    options = ["--dir", str(folder), "--port", str(free_port()), "--workers", "3", "--no-restart"]
+def up(app: Path, folder: Path, *more: str, workers: int = 3) -> Iterator[Cluster]:
+    options = [
+        "--dir",
+        str(folder),
+        "--port",
+        str(free_port()),
+        f"--workers={workers}",
+        "--no-restart",
+    ]
     with subprocess.Popen([COMMAND, "up", str(app), *options, *more]) as supervisor:
         cluster = None
         try:

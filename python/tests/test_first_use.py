@@ -4,13 +4,16 @@ Every place below is tried as the flag of a set-up, and as what that sets up.
 """
 
 import os
+import signal
 import textwrap
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from cluster import up
+from cluster import up, wait_until
 from epochwright import Client
 
 PRELUDE = """
@@ -323,6 +326,30 @@ def test_nor_is_one_that_is_hard_to_follow(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str
 ) -> None:
     assert three_calls(tmp_path, monkeypatch, SET_UPS[name]) == [119] * 3
+
+
+FROZEN = """
+def mark(it): it.is_done = True
+def freeze(it): it.sys.modules["signal"].raise_signal(19)
+def set_up():
+    if not hasattr(logging.Filter, "is_done"):
+        mark(logging.Filter); TAXES.append(19); freeze(logging)
+"""
+
+
+def test_nor_is_one_during_which_its_worker_is_frozen(tmp_path: Path) -> None:
+    (app := tmp_path / "app.py").write_text(SHOP + FROZEN)
+    with (
+        ThreadPoolExecutor() as pool,
+        up(app, tmp_path / "data", workers=1) as cluster,
+        Client(cluster.gateways, timeout=120) as client,
+    ):
+        calls = pool.submit(lambda: [client.entity("till", "a").gross() for _ in range(3)])
+        status = Path(f"/proc/{cluster.node('worker-0')['pid']}/status")
+        wait_until(lambda: "(stopped)" in status.read_text() or calls.done())
+        time.sleep(0.6)
+        cluster.signal("worker-0", signal.SIGCONT)
+        assert calls.result() == [119] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W118: a trial adds to it again")

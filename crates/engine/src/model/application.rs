@@ -9,6 +9,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -338,6 +339,12 @@ pub trait Scope {
     /// Whether the function should end at once, with any outcome. See [`Application::interrupt`].
     fn is_interrupted(&self) -> bool {
         false
+    }
+
+    /// See [`Monitor::time_charged`](crate::Monitor::time_charged). It differs between runs, so a function must
+    /// never see it.
+    fn time_charged(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

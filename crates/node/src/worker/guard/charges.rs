@@ -1,6 +1,8 @@
 //! The time that the watchdog has charged, until the engine asks for it.
 
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use epochwright_engine::RequestHash;
@@ -8,16 +10,25 @@ use epochwright_engine::RequestHash;
 /// The engine does not ask after every run or check. So only the latest request's time is kept, or the
 /// rest would fall to whichever call next seems slow.
 #[derive(Default)]
-pub(super) struct Charges(Mutex<Option<(RequestHash, Duration)>>);
+pub(super) struct Charges {
+    latest: Mutex<Option<(RequestHash, Duration)>>,
+    total_micros: AtomicU64,
+}
 
 impl Charges {
     pub(super) fn add(&self, request: RequestHash, time: Duration) {
         let earlier = self.take(request);
-        *self.0.lock().expect("no holder panics") = Some((request, earlier + time));
+        *self.latest.lock().expect("no holder panics") = Some((request, earlier + time));
+        self.total_micros.fetch_add(time.as_micros() as u64, Relaxed);
+    }
+
+    /// For all requests so far.
+    pub(super) fn total(&self) -> Duration {
+        Duration::from_micros(self.total_micros.load(Relaxed))
     }
 
     pub(super) fn take(&self, request: RequestHash) -> Duration {
-        let latest = self.0.lock().expect("no holder panics").take();
+        let latest = self.latest.lock().expect("no holder panics").take();
         latest.filter(|(of, _)| *of == request).map_or(Duration::ZERO, |(_, time)| time)
     }
 }
