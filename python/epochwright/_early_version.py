@@ -4,6 +4,7 @@ If a checkpoint's version has it, the code is unchanged, and so are the stored t
 """
 
 import ast
+import contextlib
 import os
 import sys
 import typing
@@ -42,7 +43,9 @@ def _classes(entity: type[Entity]) -> Iterator[type]:
     for name, hint in typing.get_type_hints(entity).items():
         if isinstance(field := vars(entity).get(name), _native.Field | SortedMap):
             stored = field._storage.value_type if isinstance(field, SortedMap) else hint
-            yield from (class_of(kind) for kind in all_parts(stored) if hasattr(kind, "cls"))
+            # Those builds had no type that msgspec cannot describe, such as a union of models.
+            with contextlib.suppress(TypeError):
+                yield from (class_of(kind) for kind in all_parts(stored) if hasattr(kind, "cls"))
 
 
 def _essence(code: bytes) -> str:

@@ -158,3 +158,36 @@ def test_on_a_cluster_and_through_upgrades(tmp_path: Path):
             refused = run("upgrade", changed, "--dir", cluster.folder)
             assert refused.returncode != 0 and problem in refused.stderr, refused.stderr
         assert cart.add(line=line, price=5) == [line, line]
+
+
+UNIONS = """
+from typing import Literal
+from pydantic import BaseModel
+from epochwright import Entity
+
+class Card(BaseModel):
+    kind: Literal["card"] = "card"
+
+class Bank(BaseModel):
+    kind: Literal["bank"] = "bank"
+    iban: str
+
+class Customer(Entity):
+    method: Card | Bank | None = None
+    earlier: list[Card | Bank] = []
+
+    def pay_by(self, method: Card | Bank) -> list[Card | Bank]:
+        self.earlier += [self.method] if self.method else []
+        self.method = method
+        return self.earlier
+"""
+
+
+def test_a_field_may_be_a_union_of_models(tmp_path: Path):
+    (app := tmp_path / "app.py").write_text(UNIONS)
+    (changed := tmp_path / "changed.py").write_text(UNIONS.replace("iban: str", ""))
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        customer, bank = client.entity("customer", "a"), {"kind": "bank", "iban": "DE"}
+        assert [customer.pay_by(method=it) for it in (bank, {"kind": "card"})] == [[], [bank]]
+        refused = run("upgrade", changed, "--check", "--dir", cluster.folder)
+        assert refused.returncode != 0 and "iban" in refused.stderr, refused.stderr
