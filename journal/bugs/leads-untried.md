@@ -4,7 +4,6 @@ The last independent checks and reviews saw or suspected these. None is confirme
 
 | lead | from |
 |---|---|
-| An NDJSON row that loses its `id` to another row might run twice. That was before [W117](W117.md). | reading |
 | A missed key in a large `defaultdict` might hide an earlier call's change to it. | reading |
 | With serde_json's `preserve_order`, a `Value` that a client sends might arrive sorted. | reading |
 | [H97](H97.md) might remain if clients want only one follower. | reading |

@@ -1,9 +1,17 @@
 """The `import` command, on a running Python application."""
 
+import contextlib
+import json
+import threading
+import urllib.request
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from cluster import run, up
+from cluster import TIMEOUT, run, up
 from epochwright import Client
+from test_known_issues import known_issue, promise
 
 SOURCE = """
 from decimal import Decimal
@@ -78,3 +86,66 @@ def test_a_doubtful_number_is_refused_although_text_would_do(tmp_path: Path) -> 
             done = run("import", app, file, *map(str, options))
         assert client.entity("book", "a").get() == ["2.125", "1.5"]
     assert "1 refused" in done.stdout and "line 3" in done.stderr
+
+
+def test_a_row_that_has_lost_its_id_to_another_does_not_run_again(tmp_path: Path) -> None:
+    app, file = tmp_path / "app.py", tmp_path / "a.ndjson"
+    app.write_text(SOURCE.format(amount="int"))
+    call = {"entity": "book", "function": "pay", "args": {"amount": 5}}
+    first = [{"key": "ada", "id": "1"}, {"key": "bo", "id": "2"}]
+    second = [{"key": "cy", "id": "1"}, {"key": "ada", "id": "2"}, {"key": "bo"}]
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        for rows in first, second:
+            file.write_text("\n".join(json.dumps(call | it) for it in rows))
+            done = run("import", app, file, "--dir", cluster.folder, "--name", "a")
+        assert client.entity("book", "bo").get() == ["5||"]
+    assert "3 refused" in done.stdout
+
+
+@contextlib.contextmanager
+def holding_rows(gateway: str, is_held: threading.Event, may_go: threading.Event) -> Iterator[str]:
+    """A proxy that lets an import make its plan, and then holds its calls."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            if b'"pay"' in body:
+                is_held.set()
+                may_go.wait(TIMEOUT)
+            with urllib.request.urlopen(gateway + self.path, body or None, TIMEOUT) as reply:
+                self.send_response(reply.status)
+                self.end_headers()
+                self.wfile.write(reply.read())
+
+        do_GET = do_POST
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+@known_issue("W136: the note of a row's own ID does not say which call it is for")
+def test_nor_does_one_that_is_renumbered_while_another_run_has_yet_to_send_it(
+    tmp_path: Path,
+) -> None:
+    (app := tmp_path / "app.py").write_text(SOURCE.format(amount="int"))
+    options = ["--name", "a", "--entity", "book", "--function", "pay", "--id", "no"]
+    with (
+        up(app, tmp_path / "data") as cluster,
+        Client(cluster.gateways) as client,
+        contextlib.ExitStack() as proxies,
+        ThreadPoolExecutor() as pool,
+    ):
+        runs = []
+        for number, rows in enumerate(["1,ada,30\n", "1,ada,5\n2,ada,30\n"]):
+            (file := tmp_path / f"{number}.csv").write_text("no,key,amount\n" + rows)
+            is_held, may_go = threading.Event(), threading.Event()
+            url = proxies.enter_context(holding_rows(cluster.gateways[0], is_held, may_go))
+            ended = pool.submit(run, "import", app, file, "--gateways", url, *options)
+            assert is_held.wait(TIMEOUT)
+            runs.append((may_go, ended))
+        for may_go, ended in runs:
+            may_go.set()
+            ended.result()
+        promise(client.entity("book", "ada").get().count("30||"), 1)

@@ -96,7 +96,9 @@ impl Plan {
             }
             (None, None) if is_partial => None,
             (None, None) => {
-                let id = renumbering::find(history, source, &own.used_up, &malformed).await?;
+                let (used_up, has_others) = (&own.used_up, !rows.is_empty());
+                let id =
+                    renumbering::find(history, source, used_up, &malformed, has_others).await?;
                 let advice =
                     ". If that row was only edited, and no row's ID has changed, give --partial";
                 id.map(|id| {

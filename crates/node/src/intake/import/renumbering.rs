@@ -14,12 +14,13 @@ use super::source::Source;
 use crate::intake::Draft;
 use crate::tuning::TUNING;
 
-/// A committed ID whose call the file no longer has under it, if some row has not run.
+/// A committed ID whose call the file no longer has under it, unless every row is known to have run.
 pub(super) async fn find(
     history: &History,
     source: &Source,
     used_up: &UsedUp,
     malformed: &HashSet<String>,
+    has_rows_without_ids: bool,
 ) -> anyhow::Result<Option<OwnId>> {
     if history.own.is_empty() {
         return Ok(None);
@@ -29,7 +30,7 @@ pub(super) async fn find(
     let malformed = Vec::from_iter(malformed.iter().map(|it| used_up.id_of(it)));
     let known = ids.iter().chain(&malformed).filter(|it| history.own.contains_key(it));
     let used = &history.used(known).await?;
-    if ids.iter().all(|it| used.contains(it)) {
+    if !has_rows_without_ids && ids.iter().all(|it| used.contains(it)) {
         return Ok(None);
     }
     let ask = async |row: anyhow::Result<(OwnId, Draft)>| {
