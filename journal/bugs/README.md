@@ -179,6 +179,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W129](W129.md) | An aborted call's change stayed beside `setattr` | fixed |
 | [W130](W130.md) | A run counted although its callee had seen half a set-up | fixed |
 | [W133](W133.md) | An interrupted trial made a cache stay for good | fixed |
+| [W138](W138.md) | A pause of a worker made it undo a set-up in part | fixed |
 | [B68](B68.md) | A cache that is cleared when full can abort | open |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
@@ -399,6 +400,9 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
 | [W134](W134.md) | A clock that jumps just after `confirm-time` is believed | open |
 | [W117](W117.md) | `import` ran a renumbered row twice if its ID was also its key | fixed |
+| [W136](W136.md) | Two imports at once can run a renumbered row twice | open |
+| [W137](W137.md) | `import` ran an NDJSON row twice that had lost its `id` to another row | fixed |
+| [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |
 | [K8](K8.md) | `feed` did not notice that its topic became compacted | fixed |
 | [K9](K9.md) | `import` ran a row again after a spreadsheet had changed it | fixed |
@@ -462,6 +466,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U7](U7.md) | Objects that keys shared, and an infinity that became None | fixed |
 | [U8](U8.md) | Long waits after an outage of the store, on a starved machine | not reproduced |
 | [U9](U9.md) | Four doubts about the tests | partly fixed |
+| [U12](U12.md) | The Python and TypeScript checks could fail without a change | fixed |
 | [U10](U10.md) | Commits stop for seconds after the store returns | fixed; one slow run is not explained |
 | [U11](U11.md) | Nothing committed after a second crash | not reproduced on the log that replaced Kafka |
 | [U15](U15.md) | The tests of a slow store failed if their kill interrupted an upload | fixed |

@@ -225,7 +225,9 @@ def test_beside_a_thread_no_change_aborts_a_call(tmp_path: Path) -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: it may be the thread's change")
 def test_nor_is_an_aborted_calls_change_seen_there(tmp_path: Path) -> None:
     with scripts(tmp_path, THREAD) as run:
-        pytest.raises(Aborted, run, "TABLE['a'] = 5; time.sleep(0.02); raise Abort('refused')")
+        # The thread must get a turn, and a single sleep can be over before it has begun.
+        change = "TABLE['a'] = 5; [*map(time.sleep, [0.01] * 10)]"
+        pytest.raises(Aborted, run, f"{change}; raise Abort('refused')")
         assert run(show="TABLE['a']") == "1"
 
 
