@@ -88,6 +88,8 @@ def _compare(part: _Part, takes_json: bool) -> Iterable[_Part]:
     if sent is msgspec.UNSET or msgspec.Raw in (type(sent), type(read)):
         return ()
     cls = getattr(type(sent), "_stands_for", type(sent))
+    if _unparametrized(cls) is _unparametrized(type(read)):
+        cls = type(read)
     types = [*_alternatives(part.types)]
     adopted = [it.cls for it in types if isinstance(it, kinds.CustomType)]
     types = [it for it in types if not isinstance(it, kinds.CustomType | kinds.NoneType)]
@@ -157,6 +159,11 @@ def _alternatives(types: Iterable[kinds.Type]) -> Iterator[kinds.Type]:
 
 def _class(kind: kinds.Type) -> type | None:
     return _CLASSES.get(type(kind)) or (class_of(kind) if hasattr(kind, "cls") else None)
+
+
+def _unparametrized(cls: type) -> type:
+    """Pydantic makes `Page[Item]` a class of its own. Only the members can tell it from `Page`."""
+    return getattr(cls, "__pydantic_generic_metadata__", {}).get("origin") or cls
 
 
 def _is_record(cls: type) -> bool:
@@ -257,7 +264,7 @@ def _members(part: _Part, takes_json: bool) -> Iterator[_Part]:
     sent, read = (
         _shown(it) | ({} if takes_json else attributes(it)) for it in (part.sent, part.read)
     )
-    if type(part.sent) is not type(part.read):
+    if _unparametrized(type(part.sent)) is not _unparametrized(type(part.read)):
         sent = {name: it for name, it in sent.items() if name in read}
     for name in sorted(sent.keys() ^ read.keys()):
         raise Changed(f"`{type(part.sent).__name__}.{name}` would not arrive as it is")

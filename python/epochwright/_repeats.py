@@ -18,9 +18,10 @@ from . import _unset
 from ._arguments import Arguments
 from ._entity import Abort
 from ._hashing import class_of, type_info
+from ._hints import member_names
 from ._json import without_unset
 from ._set_order import sorted_json
-from ._stored import is_identical
+from ._stored import is_identical, replaced
 
 #: Each costs a request, but only for a call that has got `id_reused`.
 MAX_FORMS = 64
@@ -61,9 +62,22 @@ def edited(start: bytes, edits: Sequence[Edit]) -> bytes:
 
 
 def _edited_forms(arguments: Arguments, json: bytes, start: bytes) -> list[bytes]:
+    def is_read_as(name: str, sent: Any, read: Any) -> bool:
+        """A default is put in as it is written, such as `0` for a float, and is decoded if sent."""
+        with contextlib.suppress(Exception, Abort):
+            others = msgspec.json.decode(json, type=dict[str, msgspec.Raw])
+            spelled = msgspec.Raw(sorted_json(_with_defaults(sent)))
+            form = msgspec.json.encode(others | {name: spelled})
+            return is_identical(getattr(arguments.decode(form), name), read)
+        return False
+
     def is_same_call(form: bytes) -> bool:
         with contextlib.suppress(Exception, Abort):
-            return is_identical(arguments.decode(form), arguments.decode(json))
+            values = (msgspec.structs.astuple(arguments.decode(it)) for it in (form, json))
+            return all(
+                is_identical(a, b) or is_read_as(name, a, b) or is_read_as(name, b, a)
+                for name, a, b in zip(arguments.type.__struct_fields__, *values, strict=True)
+            )
         return False
 
     def is_useful(edit: Edit) -> bool:
@@ -74,6 +88,16 @@ def _edited_forms(arguments: Arguments, json: bytes, start: bytes) -> list[bytes
     chosen = [*itertools.islice(choices(groups[0], groups[1:]), 4 * MAX_FORMS)]
     forms = dict.fromkeys(edited(start, it) for it in (chosen if start is json else [(), *chosen]))
     return [*itertools.islice(filter(is_same_call, forms), MAX_FORMS)]
+
+
+def _with_defaults(value: Any) -> Any:
+    """A copy to encode. msgspec leaves out a dataclass's default that its decoder has put in."""
+    if isinstance(value, dict):
+        return {key: _with_defaults(it) for key, it in value.items()}
+    if isinstance(value, list | tuple):
+        return [*map(_with_defaults, value)]
+    members = {it: _with_defaults(getattr(value, it)) for it in member_names(type(value))}
+    return replaced(value, members) if members else value
 
 
 def choices(parameters: list[Edit], records: list[list[Edit]]) -> Iterator[Sequence[Edit]]:

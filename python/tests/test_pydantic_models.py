@@ -5,7 +5,7 @@ import json
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Generic, Literal, TypeVar
 
 import pytest
 from openapi_spec_validator import validate
@@ -191,3 +191,32 @@ def test_a_field_may_be_a_union_of_models(tmp_path: Path):
         assert [customer.pay_by(method=it) for it in (bank, {"kind": "card"})] == [[], [bank]]
         refused = run("upgrade", changed, "--check", "--dir", cluster.folder)
         assert refused.returncode != 0 and "iban" in refused.stderr, refused.stderr
+
+
+T = TypeVar("T")
+
+
+class Page(BaseModel, Generic[T]):
+    items: list[T]
+
+
+class Shelf(Entity):
+    def show(self, page: Page[Cash]) -> Page[Cash]:
+        return Page(items=page.items)
+
+    def pass_on(self, code: str) -> int:
+        return len(Shelf("other").show(eval(code)).items)
+
+
+class Coins(Cash):
+    count: int = 1
+
+
+def test_a_generic_model_may_be_made_without_its_parameters():
+    shelf = Kit(Shelf).entity(Shelf, "a")
+    assert shelf.show(Page(items=[Cash()])).items == [Cash()]
+    assert (
+        shelf.pass_on("Page(items=[Cash()])") == shelf.pass_on("Page[object](items=[Cash()])") == 1
+    )
+    with pytest.raises(Aborted, match="no place for `Coins.count`"):
+        shelf.pass_on("Page(items=[Coins()])")

@@ -2,6 +2,9 @@
 """A line that makes a call with an ID gets the first reply whenever it runs again."""
 
 import json
+from collections.abc import Sequence
+from dataclasses import dataclass
+from decimal import Decimal
 from typing import NamedTuple
 
 import pytest
@@ -160,11 +163,46 @@ def test_a_repeat_tries_the_form_of_an_earlier_version_or_client(value, first):
     assert first in forms(Till, value)
 
 
+@pytest.mark.parametrize(
+    ("hint", "default", "spelled", "other"),
+    [(float, 0, 0, 0.5), (Decimal, 0, 0, Decimal(1)), (Sequence[str], (), [], ["gift"])],
+)
+def test_also_if_a_default_is_not_of_the_declared_class(hint, default, spelled, other):
+    @dataclass
+    class Line:
+        extra: hint = default
+
+    class Till(Entity):
+        def take(self, it: list[Line]) -> None: ...
+
+        def pay(self, extra: hint = default, note: str = None) -> None: ...
+
+    def other_forms(*args):
+        return [*map(json.loads, Remote(Till, "a", lambda it: it).pay(*args).other_forms(None))]
+
+    assert {"extra": spelled} in other_forms() and {} in other_forms(default)
+    assert [{}] in forms(Till, [Line()])
+    assert {} not in other_forms(other) and [{}] not in forms(Till, [Line(other)])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W67: an earlier client sent that")
 def test_another_model_does_not_match_if_the_function_takes_a_plain_dict():
     body = {"content": {"application/json": {"schema": {"properties": {"it": {"type": "object"}}}}}}
     document = json.dumps({"paths": {"/v1/call/till/{key}/take": {"post": {"requestBody": body}}}})
     assert Remote("till", "a", lambda call: call).take(it=Reminder()).other_forms(document) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W139: the document has no validator")
+def test_a_repeat_by_name_matches_if_a_validator_changes_a_default():
+    class Tag(BaseModel, validate_default=True, str_to_lower=True):
+        text: str = "New"
+
+    body = {
+        "content": {"application/json": {"schema": {"properties": {"it": Tag.model_json_schema()}}}}
+    }
+    document = json.dumps({"paths": {"/v1/call/till/{key}/take": {"post": {"requestBody": body}}}})
+    call = Remote("till", "a", lambda call: call).take(it=Tag())
+    assert b'{"it":{}}' in call.other_forms(document)
 
 
 def test_a_set_in_a_models_extra_member_is_sorted():
