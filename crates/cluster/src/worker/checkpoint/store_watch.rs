@@ -80,8 +80,8 @@ pub(crate) struct StoreWatch {
     failed: Option<(Epoch, Duration)>,
     /// The newest checkpoint from which an audit has shown that the cluster can recover.
     whole: Epoch,
-    /// What was logged last.
-    reported: Option<String>,
+    /// What the last audit has found, and whether that stopped the cluster.
+    reported: (String, bool),
     /// What the last audit has found lost, and no checkpoint has been asked to save again.
     unsaved: Vec<LostStack>,
     /// The same for this worker's own stacks in which it has met a damaged object.
@@ -232,7 +232,7 @@ impl StoreWatch {
         let was_failing = self.failed.take().is_some();
         self.auditing = None;
         let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
-        let is_news = !detail.is_empty() && self.reported.as_ref() != Some(&detail);
+        let is_news = self.is_news(&detail, stops_recovery);
         if stops_recovery {
             self.failed = Some((checkpoint, cx.now.elapsed + cx.settings.trim_gap));
             if is_news {
@@ -253,10 +253,15 @@ impl StoreWatch {
                 );
             }
         }
-        self.reported = Some(detail);
         // Any new checkpoint replaces a manifest. If that one's is gone too, the usual ones will do.
         self.needs_checkpoint = stops_recovery && stacks.is_empty() && !was_failing;
         self.unsaved = self.untried(view, stacks);
+    }
+
+    /// The same objects can first stop a recovery, and lack only replies once the rest is saved again.
+    fn is_news(&mut self, detail: &str, stops_recovery: bool) -> bool {
+        let last = std::mem::replace(&mut self.reported, (detail.into(), stops_recovery));
+        !detail.is_empty() && last != self.reported
     }
 
     /// An audit has outlasted its view. A loss does not count, since a later view may have cleaned
@@ -342,4 +347,12 @@ fn take_all(
     let stacks = Vec::from_iter(waiting.iter().map(|it| (it.partition, it.kind)));
     saved_again.extend(waiting.drain(..).map(|it| ((it.partition, it.kind), (view, it.object))));
     stacks
+}
+
+#[test]
+fn a_loss_is_logged_once_and_again_when_its_harm_changes() {
+    let mut watch = StoreWatch::default();
+    let audits = [("a", true), ("a", true), ("a", false), ("a", false), ("a", true), ("", false)];
+    let news = audits.map(|(detail, stops_recovery)| watch.is_news(detail, stops_recovery));
+    assert_eq!(news, [true, false, true, false, true, false]);
 }
