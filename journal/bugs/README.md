@@ -395,6 +395,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B67](B67.md) | A flattened `HashMap` with a fixed hasher is taken for an ordered map | open |
 | [B69](B69.md) | One of two equal imports halted for a row that never ran | fixed |
 | [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | open |
+| [B73](B73.md) | The audit did not log lost replies after it had stopped the cluster | fixed |
 | [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | partly fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
 | [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
@@ -474,6 +475,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U11](U11.md) | Nothing committed after a second crash | not reproduced on the log that replaced Kafka |
 | [U15](U15.md) | The tests of a slow store failed if their kill interrupted an upload | fixed |
 | [U16](U16.md) | Some of Larkspur's tests assumed that no running worker leaves the view | fixed |
+| [U14](U14.md) | Tests that could pass for a wrong reason | fixed |
 
 ## What the fixes cost
 

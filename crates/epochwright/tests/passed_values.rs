@@ -166,9 +166,15 @@ async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
     let kit = Kit::new(application!(Show));
     assert_eq!(kit.entity::<Show>("a").first(queue([1, 2])), Ok(Some(1)));
     assert_eq!(kit.entity::<Show>("a").count(queues([1, 2])), Ok(26));
-    let count = || kit.entity::<Show>("a").count(queues([2, 1]));
-    assert!(!matches!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(count)), Ok(Ok(_))));
+    assert_refused_for_its_order(|| kit.entity::<Show>("a").count(queues([2, 1])));
     assert_eq!(kit.entity::<Show>("a").ask(), Ok(Some(2)));
+}
+
+#[cfg(feature = "indexmap")]
+fn assert_refused_for_its_order<T: std::fmt::Debug>(send: impl FnOnce() -> T) {
+    let panic = std::panic::catch_unwind(std::panic::AssertUnwindSafe(send)).unwrap_err();
+    let message = panic.downcast::<String>().unwrap();
+    assert!(message.contains("a gateway would sort"), "{message}");
 }
 
 #[cfg(feature = "indexmap")]
@@ -212,11 +218,10 @@ fn a_flattened_map_is_refused_only_if_it_keeps_an_order_that_a_gateway_would_cha
     let kit = Kit::new(application!(Show));
     let first = |fans: [&str; 2], crowds| {
         let crowds = (0..crowds % 4).map(|_| flat(["zed", "amy"].map(String::from))).collect();
-        let send = || kit.entity::<Show>("a").first((flat(fans.map(String::from)), crowds));
-        std::panic::catch_unwind(std::panic::AssertUnwindSafe(send)).ok()?.ok()?
+        kit.entity::<Show>("a").first((flat(fans.map(String::from)), crowds))
     };
-    (0..200).for_each(|crowds| assert_eq!(first(["amy", "zed"], crowds).unwrap(), "amy"));
-    (0..8).for_each(|crowds| assert_eq!(first(["zed", "amy"], crowds), None));
+    (0..200).for_each(|crowds| assert_eq!(first(["amy", "zed"], crowds), Ok(Some("amy".into()))));
+    (0..8).for_each(|crowds| assert_refused_for_its_order(|| first(["zed", "amy"], crowds)));
     let reversed = flat(["amy", "zed"].map(|it| std::cmp::Reverse(it.to_owned())));
     assert_eq!(kit.entity::<Show>("a").count(reversed), Ok(2));
     for fans in (0..100).map(|n| [format!("zed{n}"), format!("amy{n}")]) {

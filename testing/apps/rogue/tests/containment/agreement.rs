@@ -165,11 +165,16 @@ fn an_object_that_compaction_finds_damaged_is_saved_again_from_memory() {
         let digits = path.to_str().and_then(|it| it.strip_suffix(".checkpoint")?.rsplit_once("-e"));
         digits.is_some_and(|(_, digits)| digits.parse::<u64>().unwrap() >= epoch)
     };
-    let object = objects.filter(is_later).min().unwrap();
-    edit(&object, |bytes| {
-        bytes[..32].fill(0xff);
-        spoil_parity(bytes);
-    });
+    let names = objects.filter(is_later).map(|it| it.file_name().unwrap().to_owned());
+    let name = names.filter_map(|it| it.into_string().ok()).filter(|it| it.starts_with('v')).min();
+    let [object, mirror] =
+        ["", "mirror-"].map(|it| rig.path(&format!("store/{it}{}", name.as_ref().unwrap())));
+    for path in [&object, &mirror] {
+        edit(path, |bytes| {
+            bytes[..32].fill(0xff);
+            spoil_parity(bytes);
+        });
+    }
     eventually("clean-up to delete it", || {
         rig.await_checkpoint();
         (!object.exists()).then_some(())

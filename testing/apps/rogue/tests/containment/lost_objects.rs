@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use serde_json::json;
+use epochwright_local::Role;
+use serde_json::{Value, json};
 
 use crate::club::{self, join, line, run};
 use crate::rig::{Rig, eventually};
@@ -63,6 +64,20 @@ fn restart_with_only_mirrors(mut rig: Rig) -> Rig {
     rig
 }
 
+/// Sends a call until it has its reply, or has none although a worker has already missed a large value.
+fn waits_for_a_lost_value(rig: &Rig, call: Value) -> bool {
+    eventually("a reply or a complaint", || {
+        let mut workers = rig.cluster.manifest().with_role(Role::Worker);
+        let has_complained = workers.any(|it| {
+            let is_complaint =
+                |line: &str| line.contains("cannot read a large value") && line.contains("missing");
+            rig.log(&it.name).lines().any(is_complaint)
+        });
+        let waits = rig.client.attempt(std::slice::from_ref(&call)).is_none();
+        (has_complained || !waits).then_some(waits)
+    })
+}
+
 /// The field is small, but the entity's note of its index entry is a large value.
 #[test]
 fn an_entity_whose_index_note_is_lost_can_be_exported_changed_and_deleted() {
@@ -84,9 +99,8 @@ fn an_entity_whose_index_note_is_lost_can_be_exported_changed_and_deleted() {
 #[test]
 #[should_panic(expected = "it cannot be deleted")]
 fn an_entity_whose_indexed_value_is_lost_can_be_deleted() {
-    let rig = lose_objects(300);
-    let reply = rig.client.attempt(&[line("delete", "a", "leave", json!({}))]);
-    assert!(reply.is_some(), "it cannot be deleted");
+    let delete = line("delete", "a", "leave", json!({}));
+    assert!(!waits_for_a_lost_value(&lose_objects(300), delete), "it cannot be deleted");
 }
 
 /// A known issue: see journal/bugs/B64.md.
@@ -108,6 +122,6 @@ fn an_imports_notes_outlive_a_lost_object() {
     let rig = club::start(&[]);
     let written = rig.client.insist(&[page("write", json!({"text": "7= ".repeat(100)}))]);
     assert_eq!(written[0]["result"], true);
-    let reply = restart_with_only_mirrors(rig).client.attempt(&[page("read", json!({}))]);
-    assert!(reply.is_some(), "the notes cannot be read");
+    let rig = restart_with_only_mirrors(rig);
+    assert!(!waits_for_a_lost_value(&rig, page("read", json!({}))), "the notes cannot be read");
 }
