@@ -11,7 +11,6 @@ from pathlib import Path
 
 from cluster import TIMEOUT, run, up
 from epochwright import Client
-from test_known_issues import known_issue, promise
 
 SOURCE = """
 from decimal import Decimal
@@ -125,7 +124,6 @@ def holding_rows(gateway: str, is_held: threading.Event, may_go: threading.Event
         server.shutdown()
 
 
-@known_issue("W136: the note of a row's own ID does not say which call it is for")
 def test_nor_does_one_that_is_renumbered_while_another_run_has_yet_to_send_it(
     tmp_path: Path,
 ) -> None:
@@ -148,4 +146,4 @@ def test_nor_does_one_that_is_renumbered_while_another_run_has_yet_to_send_it(
         for may_go, ended in runs:
             may_go.set()
             ended.result()
-        promise(client.entity("book", "ada").get().count("30||"), 1)
+        assert client.entity("book", "ada").get() == ["5||", "30||"]

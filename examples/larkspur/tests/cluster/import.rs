@@ -445,3 +445,37 @@ fn the_first_of_two_rows_with_one_id_runs_whatever_their_keys() {
     load_ids(dir.path(), &cluster, &Vec::from_iter(rows.split(' ')), "a --id ref");
     assert_eq!(["ada", "bo", "cy"].map(|key| balance(&client, key)), [40, 0, 5]);
 }
+
+#[test]
+fn another_run_cannot_commit_a_row_under_the_id_that_it_had() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "4"]);
+    let (dir, client) = (dir.path(), Client::of(&cluster, 0));
+    let load = |name: &str, rows: &str| {
+        let (rows, options) = (format!("ref,key,amount\n{rows}"), format!("{name} --id ref"));
+        import(dir, "a.csv", rows.as_bytes(), &format!("{DEPOSITS} {options}"))
+    };
+    assert!(load("probe", "1,ada,5\n").0);
+    let note = client.call("note", "$imports/import:probe:0/read", "").body["result"].clone();
+    // Another run has noted that row, and sends it late.
+    let overtake = |name: &str, note: &Value, rows: &str| {
+        let page = format!("$imports/import:{name}:0/write");
+        client.commit(name, &page, &format!(r#"{{"text":{note}}}"#));
+        let before = balance(&client, "ada").as_u64().unwrap();
+        let (_, said) = load(name, rows);
+        let late =
+            client.call(&format!("import:{name}:id:1"), "wallet/ada/deposit", "{\"amount\":5}");
+        assert_eq!(balance(&client, "ada"), before + 5, "{said}");
+        late.status
+    };
+    assert_eq!(overtake("same", &note, "1,ada,5\n"), 200);
+    overtake("malformed", &note, "1,bo,x\n2,ada,5\n");
+    overtake("of-an-earlier-release", &"id:1=".into(), "1,bo,x\n2,ada,5\n");
+    assert!(load("malformed", "1,bo,1\n2,ada,5\n").0);
+
+    // Whichever row came first under one ID, the runs would not notice.
+    overtake("renumbered", &note, "1,bo,1\n2,ada,5\n");
+    let other = client.call("import:renumbered:id:1", "wallet/bo/deposit", r#"{"amount":1}"#);
+    assert_eq!(other.body["error"]["code"], "id_reused");
+    assert!(load("renumbered", "1,bo,1\n2,ada,5\n").0);
+    assert_eq!(balance(&client, "bo"), 2);
+}

@@ -34,7 +34,8 @@ pub(super) enum Note {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
-    Given,
+    /// With a hash of the calls that a run may send under it. Earlier releases noted none.
+    Given(Option<u64>),
     Withdrawn,
 }
 
@@ -43,7 +44,9 @@ impl fmt::Display for Note {
         let (id, rest) = match self {
             Self::Given(id, spelling) => return write!(f, "{id}={spelling:x}"),
             Self::Withdrawn(id) => (id.to_string(), "withdrawn"),
-            Self::Own(id, State::Given) => (id.to_string(), ""),
+            Self::Own(id, State::Given(calls)) => {
+                (id.to_string(), &*calls.map(|it| format!("{it:x}")).unwrap_or_default())
+            }
             Self::Own(id, State::Withdrawn) => (id.to_string(), "withdrawn"),
             Self::Aborted(id) => (id.clone(), "aborted"),
         };
@@ -60,8 +63,11 @@ impl Note {
             (Some(id), "withdrawn") => Self::Withdrawn(id),
             (Some(id), spelling) => Self::Given(id, u64::from_str_radix(spelling, 16).ok()?),
             (None, "withdrawn") => Self::Own(OwnId::parse(&id)?, State::Withdrawn),
-            (None, "") => Self::Own(OwnId::parse(&id)?, State::Given),
-            (None, _) => return None,
+            (None, "") => Self::Own(OwnId::parse(&id)?, State::Given(None)),
+            (None, calls) => {
+                let calls = u64::from_str_radix(calls, 16).ok()?;
+                Self::Own(OwnId::parse(&id)?, State::Given(Some(calls)))
+            }
         })
     }
 }
@@ -104,7 +110,7 @@ impl History {
         for id in ids.context("the gateways do not say which rows have run")? {
             self.listed.extend(RowId::parse(&id).filter(|it| !self.noted.contains_key(it)));
             if let Some(id) = OwnId::parse(&id) {
-                self.own.entry(id).or_insert(State::Given);
+                self.own.entry(id).or_insert(State::Given(None));
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use epochwright_client::{Call, Problem};
 use futures::TryStreamExt;
 
 use super::history::{History, Note};
-use super::own_ids::{OwnId, OwnIds, UsedUp};
+use super::own_ids::{InFile, OwnId, OwnIds, UsedUp};
 use super::row_id::{self, Hash, RowId};
 use super::source::Source;
 use super::{renumbering, unnoted};
@@ -159,8 +159,8 @@ fn lacks(which: &str, advice: &str) -> String {
 }
 
 /// Also returns the IDs of the rows that have their own, and apart from those, the IDs of malformed rows.
-fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, Vec<String>, HashSet<String>)> {
-    let (mut rows, mut entries, mut own_ids) = (source.rows()?, Vec::new(), Vec::new());
+fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, InFile, HashSet<String>)> {
+    let (mut rows, mut entries, mut own_ids) = (source.rows()?, Vec::new(), InFile::default());
     let mut malformed = HashSet::new();
     while let Some(row) = rows.next_draft_or_id()? {
         let Ok(draft) = row.map_err(|id| malformed.extend(id)) else { continue };
@@ -168,7 +168,7 @@ fn entries(source: &Source) -> anyhow::Result<(Vec<Entry>, Vec<String>, HashSet<
             let (hash, spelling) = (row_id::hash(&draft), row_id::spelling(&draft));
             entries.push(Entry { hash, spelling, may_start: draft.flaw.is_none(), number: None });
         }
-        own_ids.extend(draft.id);
+        own_ids.add(draft);
     }
     Ok((entries, own_ids, malformed))
 }
