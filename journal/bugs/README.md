@@ -401,9 +401,10 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
 | [W134](W134.md) | A clock that jumps just after `confirm-time` is believed | open |
 | [W117](W117.md) | `import` ran a renumbered row twice if its ID was also its key | fixed |
-| [W136](W136.md) | Two imports at once can run a renumbered row twice | open |
+| [W136](W136.md) | Two imports at once ran a renumbered row twice | fixed |
 | [W137](W137.md) | `import` ran an NDJSON row twice that had lost its `id` to another row | fixed |
 | [W139](W139.md) | A true repeat got `id_reused` beside a default such as `rate: float = 0` | partly fixed |
+| [W146](W146.md) | The Rust client's repeat got `id_reused` if an argument was a `HashSet` | fixed |
 | [W143](W143.md) | A result or an event can lack a dataclass's member that has its default | open |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
 | [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |

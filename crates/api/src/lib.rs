@@ -8,6 +8,7 @@ pub mod checks;
 mod event;
 pub mod limits;
 pub mod plain;
+pub mod sets;
 pub mod tokens;
 
 pub use event::Event;

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use epochwright_api::sets::SortedSets;
 use epochwright_api::tokens::{has_some_null, is_finite};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -40,7 +41,8 @@ impl Call {
         function: &str,
         arguments: &impl Serialize,
     ) -> Result<Self, Error> {
-        let mut rest = serde_json::to_string(&Rest { entity, key, function, args: arguments })
+        let args = &SortedSets(arguments);
+        let mut rest = serde_json::to_string(&Rest { entity, key, function, args })
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
         if rest.contains("null") {
             if !is_finite(arguments) {

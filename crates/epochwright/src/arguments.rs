@@ -8,6 +8,7 @@ use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use epochwright_api::canonical::Canonicalizer;
+use epochwright_api::sets::SortedSets;
 use epochwright_api::tokens::{flattened_keys, ordered_keys};
 use epochwright_engine::Stop;
 use serde::de::DeserializeOwned;
@@ -181,7 +182,7 @@ impl Arguments {
         self.bytes.push(separator);
         self.bytes.extend_from_slice(label.as_bytes());
         let start = self.bytes.len();
-        if let Err(error) = serde_json::to_writer(&mut *self.bytes, value) {
+        if let Err(error) = serde_json::to_writer(&mut *self.bytes, &SortedSets(value)) {
             panic!("the argument {label} cannot be written as JSON: {error}");
         }
         &self.bytes[start..]
