@@ -477,6 +477,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U15](U15.md) | The tests of a slow store failed if their kill interrupted an upload | fixed |
 | [U16](U16.md) | Some of Larkspur's tests assumed that no running worker leaves the view | fixed |
 | [U14](U14.md) | Tests that could pass for a wrong reason | fixed |
+| [U13](U13.md) | The payment example's tests failed now and then | fixed |
 
 ## What the fixes cost
 

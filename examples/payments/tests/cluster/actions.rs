@@ -103,6 +103,17 @@ async fn each_order_is_charged_once_whatever_crashes() -> Result<()> {
     Ok(())
 }
 
+/// A gateway answers `retry` after 5 s without a commit, and its client must then ask again.
+async fn final_response(request: reqwest::RequestBuilder) -> reqwest::Response {
+    let mut last = None;
+    eventually("the answer is final", async || {
+        let response = request.try_clone().unwrap().send().await.unwrap();
+        last.insert(response).status() != StatusCode::SERVICE_UNAVAILABLE
+    })
+    .await;
+    last.unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_an_administrator_lists_gives_up_and_retries() -> Result<()> {
     let (dir, cluster, provider) =
@@ -110,11 +121,12 @@ async fn only_an_administrator_lists_gives_up_and_retries() -> Result<()> {
     let (http, gateway) = (reqwest::Client::new(), &cluster.manifest().gateways[0]);
     let post = async |token: &str, path: &str, body: &'static str| {
         let request = http.post(format!("{gateway}/v1/{path}")).bearer_auth(token).body(body);
-        request.send().await.unwrap().status().as_u16()
+        let request = request.header("Idempotency-Key", rand::random::<u64>());
+        final_response(request).await.status().as_u16()
     };
     let list = async |query: &str| {
         let request = http.get(format!("{gateway}/v1/actions?{query}")).bearer_auth("admin");
-        let reply: Value = request.send().await.unwrap().text().await.unwrap().parse().unwrap();
+        let reply: Value = final_response(request).await.text().await.unwrap().parse().unwrap();
         reply["result"]["actions"].as_array().unwrap().clone()
     };
     provider.lock().refuses_refunds = true;

@@ -7,10 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::http::{HeaderMap, StatusCode};
-use epochwright::client::{Client, Entities, Error, Event, Options};
-use epochwright_cluster::{ControlLog, ControlRecord};
-use epochwright_log::Stream;
-use futures::StreamExt;
+use epochwright::client::{Client, Entities, Error, Event, Options, Outcome};
 use parking_lot::Mutex;
 use payments::invoice::{Invoice, Status};
 use serde_json::{Value, json};
@@ -20,7 +17,7 @@ use tokio::process::{Child, Command};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::timeout;
 
-use crate::{PAYMENTS, eventually, metric, start};
+use crate::{PAYMENTS, ask_log, eventually, has_charges, ledger, metric, start};
 
 /// A server on which `answer` takes each request's headers and body. Returns its URL.
 async fn serve(
@@ -51,8 +48,14 @@ pub(crate) async fn read(
     Ok(events)
 }
 
+/// A worker's eviction may repeat events.
+fn first_copies(events: &[Event]) -> impl Iterator<Item = &Event> {
+    let mut seen = BTreeSet::new();
+    events.iter().filter(move |event| seen.insert(event.id()))
+}
+
 fn distinct(events: &[Event]) -> usize {
-    BTreeSet::from_iter(events.iter().map(Event::id)).len()
+    first_copies(events).count()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -105,24 +108,39 @@ async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost()
     fs::create_dir_all(obstacle.parent().unwrap())?;
     fs::write(&obstacle, "a file where the topic's folder should be")?;
     check_out(&client, 0..2).await;
+    let view = async || client.status().await.unwrap()["view"].as_u64().unwrap();
+    let first_view = view().await;
     let declined = || Status::Declined { reason: "no".into() };
     client.entity::<Invoice>("0").settle(declined()).await?;
 
     let worker = cluster.manifest().processes.iter().find(|it| it.name == "worker-0");
     let metrics = worker.and_then(|it| it.metrics.clone()).unwrap();
     let blocked = || metric(&metrics, "epochwright_worker_blocked_topics");
-    eventually("the topic is blocked", async || blocked() == Some(1.0)).await;
+    let mut let_through = 0;
+    eventually("a call is refused", async || {
+        eventually("the topic is blocked", async || blocked() == Some(1.0)).await;
+        let call = client.prepare("invoice", "1", "settle", &json!({"status": declined()}));
+        let reply = client.send(call.unwrap().unless_topic_blocked()).await.unwrap();
+        if reply.outcome != Outcome::Committed {
+            assert_eq!(
+                (reply.outcome, &*reply.error.unwrap().code),
+                (Outcome::Retry, "unavailable")
+            );
+            return true;
+        }
+        // A new view gives the log another 5 s. Nothing else excuses this.
+        eventually("the view has changed", async || view().await > first_view).await;
+        check_out(&client, 1..2).await;
+        let_through += 1;
+        false
+    })
+    .await;
+    assert_eq!(client.entity::<Invoice>("1").get().await?, Some(Status::Pending));
     let options = Options { timeout: Duration::from_secs(1), ..Options::default() };
     let hasty = Client::with_options(&cluster.manifest().gateways, options)?;
-    let refused = hasty.entity::<Invoice>("1").settle(declined()).await;
-    assert!(
-        matches!(&refused, Err(Error::Unknown { cause, .. }) if cause.contains("unavailable")),
-        "{refused:?}"
-    );
-    assert_eq!(client.entity::<Invoice>("1").get().await?, Some(Status::Pending));
     assert!(matches!(read(&hasty, "receipts", None).await, Err(Error::Unreachable(_))));
     check_out(&client, 2..4).await;
-    assert_eq!(distinct(&read(&client, "charges", None).await?), 4);
+    assert_eq!(distinct(&read(&client, "charges", None).await?), 4 + let_through);
 
     // The event is now only in a checkpoint.
     block_in_place(|| cluster.kill_everything())?;
@@ -130,7 +148,8 @@ async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost()
     block_in_place(|| cluster.start_again(&["--workers", "3"]))?;
     client.entity::<Invoice>("2").settle(declined()).await?;
     let receipts = read(&client, "receipts", None).await?;
-    assert_eq!(BTreeSet::from_iter(receipts.iter().map(|event| &*event.key)), ["0", "2"].into());
+    let count = |key: &str| first_copies(&receipts).filter(|event| event.key == key).count();
+    assert_eq!(["0", "1", "2", "3"].map(count), [1, let_through, 1, 0]);
     Ok(())
 }
 
@@ -202,7 +221,8 @@ async fn a_webhook_delivers_in_order_across_failures_and_shows_its_backlog() -> 
     };
     let mut process = webhook.start()?;
     pay_at_second_try(0..20).await;
-    webhook.await_metric("delivered_total", 40.0).await;
+    let early = read(&client, "receipts", None).await?.len();
+    webhook.await_metric("delivered_total", early as f64).await;
     assert!(!webhook.command.output().await?.status.success(), "its cursor file is locked");
     let cursor = || fs::read_to_string(dir.path().join("cursor")).unwrap_or_default();
     let end = client.backlog("receipts", None).await?.end;
@@ -210,17 +230,25 @@ async fn a_webhook_delivers_in_order_across_failures_and_shows_its_backlog() -> 
 
     webhook.receiver.lock().is_down = true;
     pay_at_second_try(20..30).await;
-    webhook.await_metric("backlog_events", 20.0).await;
+    let events = read(&client, "receipts", None).await?;
+    let late = (events.len() - early) as f64;
+    webhook.await_metric("backlog_events", late).await;
     process.kill().await?;
-    webhook.receiver.lock().is_down = false;
-    let _process = webhook.start()?;
-    webhook.await_metric("delivered_total", 20.0).await;
-    webhook.await_metric("backlog_events", 0.0).await;
+    // The first receiver stays down, since a request of the killed process may still reach it.
+    let mut successor = Webhook::new(&dir, "receipts").await?;
+    let _process = successor.start()?;
+    successor.await_metric("delivered_total", late).await;
+    successor.await_metric("backlog_events", 0.0).await;
 
-    let accepted = &webhook.receiver.lock().accepted;
-    for order in 0..30 {
-        let its_own = accepted.iter().filter(|event| event["key"] == order.to_string().as_str());
-        let is_paid = Vec::from_iter(its_own.map(|event| event["value"]["Paid"].is_object()));
+    let accepted = [webhook, successor].map(|it| it.receiver.lock().accepted.clone()).concat();
+    for order in (0..30).map(|it| it.to_string()) {
+        let its_own = Vec::from_iter(events.iter().filter(|event| event.key == order).cloned());
+        let delivered = accepted.iter().filter(|event| event["key"] == order);
+        let delivered = Vec::from_iter(delivered.map(|event| event["id"].clone()));
+        assert_eq!(delivered, Vec::from_iter(its_own.iter().map(Event::id)), "order {order}");
+        let its_own = first_copies(&its_own).map(Event::id);
+        let value = |id| &accepted.iter().find(|event| event["id"] == id).unwrap()["value"];
+        let is_paid = Vec::from_iter(its_own.map(|id| value(id)["Paid"].is_object()));
         assert_eq!(is_paid, [false, true], "order {order}");
     }
     Ok(())
@@ -255,8 +283,13 @@ async fn old_events_expire_and_their_readers_are_told() -> Result<()> {
     process.kill().await?;
     webhook.command.arg(format!("--accept-gap={}", cursors[0]));
     let _process = webhook.start()?;
+    // An earlier event could expire while the process starts, and become part of the gap.
+    let cursor = || fs::read_to_string(dir.path().join("cursor")).unwrap();
+    eventually("it accepts the gap", async || cursor().trim() != cursors[0]).await;
     check_out(&client, 2..3).await;
-    webhook.await_metric("delivered_total", 1.0).await;
+    let accepted = || webhook.receiver.lock().accepted.clone();
+    eventually("it goes on", async || !accepted().is_empty()).await;
+    assert!(accepted().iter().all(|event| event["key"] == "2"), "{:?}", accepted());
     Ok(())
 }
 
@@ -303,7 +336,7 @@ async fn a_topic_that_has_lost_events_goes_on_only_when_an_operator_says_so() ->
         accept.args(["accept-loss", "charges", "--dir"]).arg(dir.path()).status().await?.success()
     );
     let events = read(&client, "charges", None).await?;
-    assert_eq!(Vec::from_iter(events.iter().map(|event| &*event.key)), ["3"]);
+    assert_eq!(Vec::from_iter(first_copies(&events).map(|event| &*event.key)), ["3"]);
     let early = read(&client, "charges", Some(earliest)).await;
     assert!(matches!(early, Err(Error::Rejected(problem)) if problem.code == "cursor_expired"));
     Ok(())
@@ -352,12 +385,12 @@ async fn an_older_copy_of_a_topic_is_noticed_although_it_grows_again_before_anyb
 async fn events_that_are_deleted_as_soon_as_their_topic_exists_count_as_lost() -> Result<()> {
     let (_dir, cluster, client) = start(&["--workers", "1"])?;
     let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
-    let topics = epochwright_log::connect(&log).await?.topics();
+    let log = &*epochwright_log::connect(&log).await?;
     let delete = async {
-        while topics.bounds("charges").await?.iter().all(|kept| kept.is_empty()) {}
-        topics.trim("charges", &[1]).await
+        while !has_charges(log).await {}
+        ask_log(async || log.topics().trim("charges", &[1]).await).await
     };
-    tokio::join!(check_out(&client, 0..1), delete).1?;
+    tokio::join!(check_out(&client, 0..1), delete);
 
     let url = format!("{}/v1/events/charges?follow=false", cluster.manifest().gateways[0]);
     eventually("it names the loss", async || {
@@ -374,17 +407,12 @@ async fn events_that_are_deleted_as_soon_as_their_topic_exists_count_as_lost() -
 async fn a_topic_has_its_record_before_its_first_event() -> Result<()> {
     let (_dir, cluster, client) = start(&["--workers", "1"])?;
     let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
-    let log = epochwright_log::connect(&log).await?;
+    let log = &*epochwright_log::connect(&log).await?;
     let watch = async {
-        while log.topics().bounds("charges").await?.iter().all(|kept| kept.is_empty()) {}
-        let (bounds, mut control) = (log.bounds(Stream::Control).await?, ControlLog::default());
-        let mut records = log.read(Stream::Control, bounds.start).take(bounds.count());
-        while let Some(record) = records.next().await.transpose()? {
-            control.accept(record.offset, &ControlRecord::decode(&record.bytes).unwrap());
-        }
-        anyhow::Ok(control)
+        while !has_charges(log).await {}
+        ledger(log).await
     };
-    assert!(tokio::join!(check_out(&client, 0..1), watch).1?.topics().get("charges").is_some());
+    assert!(tokio::join!(check_out(&client, 0..1), watch).1.get("charges").is_some());
     Ok(())
 }
 

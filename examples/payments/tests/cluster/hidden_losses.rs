@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use epochwright::client::Entities;
-use epochwright_cluster::{ControlLog, ControlRecord, TopicChange, TopicLedger, TopicRecord};
+use epochwright_cluster::{ControlRecord, TopicChange, TopicLedger, TopicRecord};
 use epochwright_infra::Cluster;
 use epochwright_log::{Log, Stream};
-use futures::StreamExt;
 use futures::future::join_all;
 use payments::invoice::{Invoice, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -18,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::events::{check_out, read};
-use crate::{eventually, start};
+use crate::{ask_log, eventually, has_charges, ledger, start};
 
 /// Passes a connection on to the log. If `loses` is set, the answer to the next events does not come back.
 async fn relay(mut worker: TcpStream, log: String, loses: Arc<AtomicBool>) -> Result<()> {
@@ -94,18 +93,9 @@ async fn a_repeat_does_not_make_up_for_an_event_that_an_older_copy_lacks() -> Re
     Ok(())
 }
 
-/// It is empty if a trim overtakes the reader.
-async fn ledger(log: &dyn Log) -> TopicLedger {
-    let (bounds, mut control) = (log.bounds(Stream::Control).await.unwrap(), ControlLog::default());
-    let mut records = log.read(Stream::Control, bounds.start).take(bounds.count());
-    while let Some(Ok(record)) = records.next().await {
-        control.accept(record.offset, &ControlRecord::decode(&record.bytes).unwrap());
-    }
-    control.topics().clone()
-}
-
 async fn propose(log: &dyn Log, change: TopicChange) {
-    log.append(Stream::Control, ControlRecord::TopicChange(change).encode().into()).await.unwrap();
+    let record = ControlRecord::TopicChange(change);
+    ask_log(async || log.append(Stream::Control, record.encode().into()).await).await;
 }
 
 /// Fills the ledger. These topics have events, so none gives up its place.
@@ -126,7 +116,8 @@ async fn a_topic_gets_no_event_until_the_ledger_has_room_for_it() -> Result<()> 
 
     check_out(&client, 0..1).await;
     let status = get_all(&cluster).await.status();
-    assert_eq!(log.topics().bounds("charges").await?, [], "nothing would show the loss of these");
+    let bounds = ask_log(async || log.topics().bounds("charges").await).await;
+    assert_eq!(bounds, [], "nothing would show the loss of these");
     assert_eq!(status, 503);
     eventually("the event is served", async || {
         propose(log, ledger(log).await.change("other-0", None)).await;
@@ -149,8 +140,8 @@ async fn expired_events_do_not_return_when_their_topic_gives_up_its_place() -> R
 
         // This is what a worker leaves that stops between dropping the events and trimming the log.
         eventually("the events have expired", async || {
-            let (ledger, bounds) =
-                (ledger(log).await, log.topics().bounds("charges").await.unwrap());
+            let ledger = ledger(log).await;
+            let bounds = ask_log(async || log.topics().bounds("charges").await).await;
             let Some(mut record) = ledger.get("charges").cloned() else { return false };
             ledger.age(&mut record, &bounds, None);
             ledger.age(&mut record, &bounds, Some(Duration::ZERO));
@@ -162,7 +153,7 @@ async fn expired_events_do_not_return_when_their_topic_gives_up_its_place() -> R
             false
         })
         .await;
-        if log.topics().bounds("charges").await?.iter().any(|kept| !kept.is_empty()) {
+        if has_charges(log).await {
             break;
         }
         assert!(order < 10, "the log never kept the expired events");
