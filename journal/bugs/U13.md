@@ -7,6 +7,7 @@
 | test | what it assumed | how it failed | now |
 |---|---|---|---|
 | `while_a_topic_takes_no_events…` | A refusal comes within 1 s. | `no reply yet`, in 1 of 11 runs on a busy disk | It waits for the refusal, and also checks that its reason is the blocked topic. |
+| the same | The one blocked topic is `receipts`. | With syncs of 0.3 s, `charges` took over 5 s to begin. The metric showed that one, and the call committed. | It first waits for the events of `charges`. |
 | the same | A blocked topic stays blocked. | A worker was paused and evicted, and the call committed. | A new view gives the log another 5 s. The call may commit only after one, and its event must then be there. A later call must be refused. |
 | `old_events_expire…` | A webhook starts within the retention of 3 s. | It took 7 s, in 1 of those 11 runs. The new event became part of the accepted gap. | The event is emitted once the gap has been accepted. |
 | `a_webhook_delivers_in_order…` | No event is repeated. | The count of deliveries never had its exact value, in a run with two evictions. | The deliveries must equal the topic's events for each entity, in order. Their first copies must be as before. |

@@ -108,6 +108,8 @@ async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost()
     fs::create_dir_all(obstacle.parent().unwrap())?;
     fs::write(&obstacle, "a file where the topic's folder should be")?;
     check_out(&client, 0..2).await;
+    // Until this topic has its events, a slow disk can block it too, and the metric names none.
+    read(&client, "charges", None).await?;
     let view = async || client.status().await.unwrap()["view"].as_u64().unwrap();
     let first_view = view().await;
     let declined = || Status::Declined { reason: "no".into() };
@@ -131,6 +133,7 @@ async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost()
         // A new view gives the log another 5 s. Nothing else excuses this.
         eventually("the view has changed", async || view().await > first_view).await;
         check_out(&client, 1..2).await;
+        read(&client, "charges", None).await.unwrap();
         let_through += 1;
         false
     })
