@@ -19,3 +19,4 @@
 **Cost.** These tests no longer notice an event that is repeated without need. That breaks no promise.
 
 **Still open.** Three tests put back an older copy of a topic. They would fail if a view ended during the next append, which is the open case of [K7](K7.md).
+If every sync takes 0.3 s, a call outlasts most lives of the reader in `each_invoice_is_charged_once…`. It still made progress, but missed its 60 s in 1 of 2 such runs, and is unchanged.
