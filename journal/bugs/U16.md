@@ -11,4 +11,14 @@
 
 **Test.** With an eviction or a relief just before the look, they pass.
 
+## A repeated event
+
+**Seen.** With such stops, `a_purge_drops_events_only_up_to_a_cursor` found a second fan's name in the log after its purge, in one of about fifty runs.
+
+**Cause.** A new view may publish the latest event again, as the documents say. The test took the second line for the second event, so its cursor was that of the first one's repeat, and the purge rightly kept the second. If the second event was the repeated one, the purge rightly refused the cursor.
+
+**Fix.** The test takes the cursor of an event's last copy, and compares first copies. What is served after the restart must still be exactly what was served before it.
+
+**Test.** We stopped a worker as soon as the first event was stored. The old test failed in that way in six runs of six, and the new one passed six, of which five had a repeat. With a kill after the second event, the old one failed six of eight runs, and the new one none of eight.
+
 **Cost.** None.

@@ -292,8 +292,17 @@ fn drop_events_and_restart(options: &[&str]) {
             event => vec![event],
         }
     };
-    let before = events(&client, "");
-    let cursor = |n: usize| before[n]["cursor"].as_str().unwrap();
+    // A new view may publish the latest event again. A cursor is then that of its last copy.
+    let first_copies = |mut events: Vec<Value>| {
+        events.dedup_by_key(|event| event["position"].clone());
+        events
+    };
+    let copies = events(&client, "");
+    let before = first_copies(copies.clone());
+    let cursor = |n: usize| {
+        let last = copies.iter().rfind(|copy| copy["position"] == before[n]["position"]);
+        last.unwrap()["cursor"].as_str().unwrap()
+    };
     let purge = |option: String| {
         let mut purge = Command::new(*LARKSPUR);
         purge
@@ -308,7 +317,7 @@ fn drop_events_and_restart(options: &[&str]) {
     // As after the topic was put back from a copy, this has another event's mark at its offset.
     let [(place, _), (_, mark)] = [1, 2].map(|n| cursor(n).split_once('.').unwrap());
     assert!(!purge(format!("tickets={place}.{mark}")) && !purge(format!("tickets={place}0")));
-    assert_eq!(events(&client, ""), before);
+    assert_eq!(first_copies(events(&client, "")), before);
 
     // On Kafka the dropped events share a segment with the last one.
     let is_erased = purge(format!("tickets={}", cursor(1)));
@@ -317,11 +326,13 @@ fn drop_events_and_restart(options: &[&str]) {
         let fans = fans.each_ref().map(String::as_str);
         assert_eq!(in_files(&dir.path().join("log-0"), &[], &fans), [fans[2]].into());
     }
+    let kept = events(&client, "");
+    assert_eq!(first_copies(kept.clone()), before[2..]);
     cluster.kill_everything().unwrap();
     cluster.start_again(options).unwrap();
     let client = Client::of(&cluster, 0);
-    assert_eq!(events(&client, ""), before[2..]);
-    assert_eq!(events(&client, &format!("&after={}", cursor(1))), before[2..]);
+    assert_eq!(events(&client, ""), kept);
+    assert_eq!(events(&client, &format!("&after={}", cursor(1))), kept);
     assert_eq!(client.get(&format!("/v1/events/tickets?after={}", cursor(0))).status, 410);
 }
 
