@@ -56,6 +56,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L45](L45.md) | An accepted replay lost its events | partly fixed |
 | [L46](L46.md) | A worker of the old cluster deleted a restored cluster's objects | fixed |
 | [L47](L47.md) | One lost object locks an entity that has long indexed values | partly fixed |
+| [L48](L48.md) | `backup --keep` deleted the kept backups' files if a listing was empty | fixed |
 
 ## Wrong answers
 
@@ -405,6 +406,8 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W137](W137.md) | `import` ran an NDJSON row twice that had lost its `id` to another row | fixed |
 | [W139](W139.md) | A true repeat got `id_reused` beside a default such as `rate: float = 0` | partly fixed |
 | [W146](W146.md) | The Rust client's repeat got `id_reused` if an argument was a `HashSet` | fixed |
+| [W150](W150.md) | A copy of a running cluster's folder answers reads from its original | open |
+| [W151](W151.md) | `purge` succeeded early if a listing was empty | fixed |
 | [W143](W143.md) | A result or an event can lack a dataclass's member that has its default | open |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
 | [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |

@@ -75,7 +75,8 @@ impl Snapshots {
         let manifests = self.all_manifests(checkpoint).await?;
         let used = manifests.values().flat_map(|manifest| manifest.objects.keys());
         let used = BTreeSet::from_iter(used.map(ObjectName::to_string));
-        let names = self.store.list().await?.into_iter().map(|object| object.name);
+        let sources = manifests.keys().map(|it| ObjectName::of(checkpoint, *it).to_string());
+        let names = self.list_with(&Vec::from_iter(sources)).await?.into_iter().map(|it| it.name);
         Ok(names
             .filter(|name| {
                 ObjectName::of_listed(name).is_some() && !used.contains(original_of(name))

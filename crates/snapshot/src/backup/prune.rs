@@ -113,12 +113,12 @@ impl Backups {
                 _ => is_stored_name(name),
             }
         });
-        self.spare_what_is_used(&mut unused).await?;
+        self.spare_what_is_used(&mut unused, *newest).await?;
         if !unused.is_empty() {
             let files = index::encode(&BTreeSet::from_iter(unused.keys()));
             let notice = format!("{newest}{NOTICE}{:016x}", xxh3_64(&files));
             self.put(&notice, files).await?;
-            self.spare_what_is_used(&mut unused).await?;
+            self.spare_what_is_used(&mut unused, *newest).await?;
             let deletes = stream::iter(unused.keys()).map(|file| self.delete(file));
             deletes.buffer_unordered(self.tuning.parallel_requests).try_collect::<()>().await?;
             self.delete(&notice).await?;
@@ -141,9 +141,22 @@ impl Backups {
         Ok(None)
     }
 
-    /// Takes the objects of every backup, complete or not, out of `files`.
-    async fn spare_what_is_used(&self, files: &mut Sizes) -> Result<(), BackupError> {
+    /// A prune removes a backup only for a later one, so a listing that has neither is wrong.
+    async fn sizes_with(&self, newest: BackupName) -> Result<Sizes, BackupError> {
         let sizes = self.sizes_listed_twice().await?;
+        if backup_names(&sizes).iter().any(|it| it.is_complete && *it >= newest) {
+            return Ok(sizes);
+        }
+        Err(BackupError::Unavailable(format!("its listing lacks {newest}, which it had just now")))
+    }
+
+    /// Takes the objects of every backup, complete or not, out of `files`.
+    async fn spare_what_is_used(
+        &self,
+        files: &mut Sizes,
+        newest: BackupName,
+    ) -> Result<(), BackupError> {
+        let sizes = self.sizes_with(newest).await?;
         let (names, mut used) = (backup_names(&sizes), BTreeSet::new());
         let mut uses = std::mem::take(&mut *self.uses.lock());
         // If backups are removed oldest first, a file has no user left once its last one has gone.
@@ -161,7 +174,7 @@ impl Backups {
                 Ok(backup) => backup,
                 // It may have been completed or removed since the listing.
                 Err(_) => {
-                    let sizes = self.sizes_listed_twice().await?;
+                    let sizes = self.sizes_with(newest).await?;
                     let is_same = |now: &BackupName| now.completed() == name.completed();
                     match backup_names(&sizes).into_iter().find(is_same) {
                         // Only its receipt is left.

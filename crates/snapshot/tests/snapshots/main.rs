@@ -5,6 +5,7 @@ mod bounds;
 mod clean;
 mod cluster;
 mod damage;
+mod empty_listing;
 mod expiry;
 mod identity;
 mod mirror;
