@@ -83,6 +83,11 @@ on all cores and at the priority of the tests with deadlines, which is just what
 They are now installed beside the build of the tests, as Kafka and Ceph are. The build's files are also written to the disk before the first test starts; we did not measure whether that had delayed a test.
 No test changed for this.
 
+## Gigabytes of copied programs
+
+`up` copies its program into the cluster's folder, and syncs it. With line tables, a debug build of `larkspur` had 375 MB, and the first minute of a run starts some 24 clusters at a time.
+Other clusters' logs wait for the same disk, and [slow syncs failed several tests](bugs/U13.md). Debug builds now have no line tables, and that program has 66 MB. Backtraces keep their functions' names.
+
 ## A needless election over TLS
 
 `conforms_over_tls_and_sasl_and_says_why_it_is_refused` failed in one of two full runs, with "the stream has a new leader", at a load average of about 25.
