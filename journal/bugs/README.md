@@ -409,6 +409,10 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W150](W150.md) | A copy of a running cluster's folder answers reads from its original | open |
 | [W151](W151.md) | `purge` succeeded early if a listing was empty | fixed |
 | [W143](W143.md) | A result or an event can lack a dataclass's member that has its default | open |
+| [W144](W144.md) | A `Decimal` in a model was rounded if a client sent it as a number | fixed |
+| [W145](W145.md) | One whole `float` turned off the typed client's check of all arguments | fixed |
+| [W147](W147.md) | A call committed on another's change to a table's row, if it put the row back | partly fixed |
+| [W148](W148.md) | A missed key of a `defaultdict` hid another call's change to it | fixed |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
 | [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |

@@ -4,7 +4,6 @@ The last independent checks and reviews saw or suspected these. None is confirme
 
 | lead | from |
 |---|---|
-| A missed key in a large `defaultdict` might hide an earlier call's change to it. | reading |
 | With serde_json's `preserve_order`, a `Value` that a client sends might arrive sorted. | reading |
 | [H97](H97.md) might remain if clients want only one follower. | reading |
 | A feeder waited behind a message whose validator never ends, for the 9 s that it was watched. It also checks each rejected message again, which took about 12 s for 1,380. | one run |

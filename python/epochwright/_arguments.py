@@ -1,11 +1,13 @@
 """The arguments of a function or an action: how they are encoded, checked and decoded."""
 
+import contextlib
 import copy
 import enum
 import functools
 import inspect
 import weakref
 from collections.abc import Callable
+from decimal import Decimal
 from typing import Any
 
 import msgspec
@@ -83,15 +85,20 @@ class Arguments:
         given = dict(zip(self.type.__struct_fields__, args, strict=False), **kwargs)
         if is_proved:
             return msgspec.json.encode(given)
+        with contextlib.suppress(Invalid, Abort):
+            return self._write_sorted(given, bytes)
+        # A gateway takes `5.0` for an `int`, and the other arguments then arrive too.
+        with contextlib.suppress(Invalid, Abort):
+            self._write_sorted(given, _with_integers)
+        # Otherwise it rejects the call, unless that repeats one that an earlier version allowed.
+        return sorted_json(given)
+
+    def _write_sorted(self, given: dict[str, Any], respell: Callable[[bytes], bytes]) -> bytes:
         try:
-            try:
-                json, read = self._write(given, sorted_json)
-            except Untyped:
-                # A client's set may arrive there as a sorted list.
-                json, read = self._write(with_sorted_sets(given), to_json)
-        except (Invalid, Abort):
-            # The gateway rejects it, unless it repeats a call that an earlier version allowed.
-            return sorted_json(given)
+            json, read = self._write(given, lambda *it: respell(sorted_json(*it)))
+        except Untyped:
+            # A client's set may arrive there as a sorted list.
+            json, read = self._write(with_sorted_sets(given), lambda *it: respell(to_json(*it)))
         if self.has_validators:
             refuse_lost_order(read)
         return json
@@ -114,6 +121,15 @@ class Arguments:
         read = self._receiver.read(json)
         self._receiver.check(msgspec.structs.replace(read, **given), read)
         return json, read
+
+
+def _with_integers(json: bytes) -> bytes:
+    """Writes whole numbers as a gateway does."""
+
+    def read(text: str) -> int | float:
+        return int(Decimal(text)) if float(text).is_integer() else float(text)
+
+    return msgspec.json.encode(msgspec.json.Decoder(float_hook=read).decode(json))
 
 
 class _KnownFlags(dict[int, Any]):

@@ -33,6 +33,8 @@ _DIGIT = rb"[_.\d\\ua-fA-F\x80-\xff]"
 _MAY_BE_HUGE = re.compile(
     rb"[eE](?:[-+_\d]{4}|[-+_\d]*[\\\x80-\xff])|\\u00[46]5|(?<!%b)%b{1000}" % (_DIGIT, _DIGIT)
 )
+#: A number that a `float` may not hold.
+_MAY_BE_ROUNDED = re.compile(rb"[.\d]{16}|\d[eE]-")
 
 _SETS = (kinds.SetType, kinds.FrozenSetType)
 _UNTYPED = (kinds.AnyType, kinds.CustomType)
@@ -94,16 +96,24 @@ def careful_decoder(hint: Any) -> Callable[[bytes], Any]:
 
 
 def huge_decimal_finder(hint: Any) -> Callable[[bytes], str | None]:
-    """Looks through JSON for a `Decimal` that has too many digits, without decoding any record."""
+    """Looks through JSON for a `Decimal` that has too many digits, without decoding any record.
+
+    In a model, a number has too many if a `float` would round it, since Pydantic gets it as one.
+    """
     every = list(all_parts(hint))
     risky = {id(k) for k in every if any(isinstance(p, kinds.DecimalType) for p in parts_of(k))}
+    in_models = {id(it) for model in _pydantic.outlines.values() for it in parts_of(model)}
+    roundable = {id(k) for k in every if isinstance(k, kinds.DecimalType)} & in_models
 
     def find(whole: bytes) -> str | None:
         waiting = [(whole, every[:1])] if risky else []
         while waiting:
             json, candidates = waiting.pop()
-            found = {id(k): k for it in candidates for k in _choices(it) if id(k) in risky}.values()
-            if not found or not _MAY_BE_HUGE.search(json):
+            choices = {id(k): k for it in candidates for k in _choices(it)}
+            found = [kind for key, kind in choices.items() if key in risky]
+            if not found or not (
+                _MAY_BE_HUGE.search(json) or (roundable and _MAY_BE_ROUNDED.search(json))
+            ):
                 continue
             parts: list[Any] = []
             if (first := json.lstrip()[:1]) == b"[":
@@ -114,6 +124,11 @@ def huge_decimal_finder(hint: Any) -> Callable[[bytes], str | None]:
                     waiting += [(msgspec.json.encode(key), keys) for key, _ in parts]
             elif any(isinstance(it, kinds.DecimalType) for it in found) and _is_huge(json):
                 return f"a `Decimal` would have over {MAX_DIGITS} digits if it were written out"
+            elif roundable & choices.keys() and _is_rounded(json):
+                if not any(isinstance(it, kinds.FloatType) for it in choices.values()):
+                    return (
+                        "a model's `Decimal` would lose digits of this number; send it as a string"
+                    )
             for place, part in parts:
                 waiting.append((bytes(part), [it for k in found for it in _types_at(k, place)]))
         return None
@@ -126,6 +141,13 @@ def _is_huge(json: bytes) -> bool:
         _, digits, exponent = msgspec.json.decode(json, type=decimal.Decimal).as_tuple()
         places = exponent if isinstance(exponent, int) else 0
         return max(len(digits) + max(places, 0), -places) > MAX_DIGITS
+    return False
+
+
+def _is_rounded(json: bytes) -> bool:
+    with contextlib.suppress(msgspec.DecodeError):
+        if type(number := msgspec.json.decode(json)) is float:
+            return decimal.Decimal(repr(number)) != decimal.Decimal(json.decode())
     return False
 
 

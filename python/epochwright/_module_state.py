@@ -162,7 +162,8 @@ class Keeper:
         return [it for it in changed if self._find(it).is_source]
 
     def has_a_row_changed(self, changed: list[int]) -> bool:
-        if has_changed := any(self._find(it).has_changed() for it in changed):
+        rows = map(self._find, changed)
+        if has_changed := any(it.has_changed() or it.was_put_back() for it in rows):
             os.putenv(COMPARE_ALL_VARIABLE, "1")
         return has_changed
 

@@ -87,6 +87,9 @@ def _compare(part: _Part, takes_json: bool) -> Iterable[_Part]:
     sent, read = part.sent, part.read
     if sent is msgspec.UNSET or msgspec.Raw in (type(sent), type(read)):
         return ()
+    if (type(sent), type(read)) == (float, int) and Decimal(str(sent)) == read:
+        # A gateway writes a whole number so.
+        return ()
     cls = getattr(type(sent), "_stands_for", type(sent))
     if _unparametrized(cls) is _unparametrized(type(read)):
         cls = type(read)

@@ -68,6 +68,13 @@ class Saved:
     def has_changed(self) -> bool:
         return not self._is_as_saved(self._read())
 
+    def was_put_back(self) -> bool:
+        """Whether it has been written, if its stamp differs and it has not changed.
+
+        Only a dict's stamp counts writes.
+        """
+        return self.part == "dict"
+
     def present_parts(self) -> Iterable[Any]:
         """At least those that differ from the saved ones."""
         return self._read()  # type: ignore[no-any-return]
@@ -259,7 +266,14 @@ class SavedDefaults(SavedDict):
     def undo(self) -> Change | None:
         change = super().undo()
         self._forget_added()
-        return change
+        if not change:
+            return None
+
+        def redo() -> None:
+            _native.touch_stamp(self.number)
+            change.redo()
+
+        return change._replace(redo=redo)
 
     def ignore_changes(self) -> bool:
         self._by_id.pop(id(self.target), None)

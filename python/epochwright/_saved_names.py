@@ -51,6 +51,11 @@ class SavedNames(Saved):
     def has_changed(self) -> bool:
         return bool(self._changed())
 
+    def was_put_back(self) -> bool:
+        """An attribute that is not watched may account for the stamp."""
+        old, new = self.contents, self._names
+        return old.keys() == new.keys() and all(it is new[name] for name, it in old.items())
+
     def present_parts(self) -> Iterable[Any]:
         return self._changed().values()
 

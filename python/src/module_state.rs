@@ -395,10 +395,15 @@ pub(crate) fn add_stamp(object: &Bound<'_, PyAny>, part: &str, is_row: bool) -> 
     Ok(2 * list.push(stamp) + usize::from(is_far))
 }
 
-/// Has an object looked at when the running function ends, even if there is no time for the other rows.
+/// Has an object looked at when the running function ends, even if there is no time for the other rows. It
+/// must not have changed yet, or an earlier function's change would pass for this one's.
 #[pyfunction]
-pub(crate) fn touch_stamp(number: usize) {
-    STAMPS.lock().touched.insert(number);
+pub(crate) fn touch_stamp(py: Python<'_>, number: usize) {
+    let stamps = &mut *STAMPS.lock();
+    let is_unchecked = number % 2 == 1 && stamps.has_skipped_far;
+    if !stamps.touched.contains(&number) && (!is_unchecked || stamps.far.holds(py, number / 2)) {
+        stamps.touched.insert(number);
+    }
 }
 
 /// Without a part, the object is no longer compared.

@@ -94,6 +94,10 @@ impl StampList {
         std::mem::replace(&mut self.stamps[index], stamp)
     }
 
+    pub(crate) fn holds(&self, py: Python<'_>, index: usize) -> bool {
+        self.stamps[index].as_ref().is_none_or(|it| it.holds(py))
+    }
+
     /// The indexes of those that no longer hold.
     pub(crate) fn differing(&self, py: Python<'_>) -> impl Iterator<Item = usize> {
         // SAFETY: each summary is that of the stamp beside it.

@@ -308,9 +308,38 @@ def test_a_large_tables_change_is_not_seen_if_there_was_no_time_to_look(tmp_path
         assert run(show="ROWS[7]") == "{'price': 7}"
 
 
+@pytest.mark.parametrize(
+    ("row", "then"),
+    [
+        ("FEES[7]['de']", "FEES[7]['fr']"),
+        ("ROWS[7]['price']", "ROWS[7].update(price=7)"),
+        ("SHOPS[7].value", "setattr(SHOPS[7], 'value', 7)"),
+        pytest.param(
+            "ZONES[7][0]",
+            "ZONES[7].__setitem__(0, 7)",
+            # By chance the rows may be compared just between the two functions.
+            marks=pytest.mark.xfail(raises=AssertionError, reason="W147: a list counts no writes"),
+        ),
+    ],
+)
+def test_nor_if_its_reader_misses_a_key_or_puts_the_row_back(
+    tmp_path: Path, row: str, then: str
+) -> None:
+    more = "PRICES = [0] * 400_000\nSHOPS = [types.SimpleNamespace(value=7) for _ in range(300)]"
+    busy = "[Script('a').run('', '0') for _ in range(1000)]"
+    change, read = f"{row} = 0", f"({row}, {then})[0]"
+    with scripts(tmp_path, more) as run:
+        seen = run(f"{busy}; Script('a').run({change!r}, '0')", f"Script('a').run('', {read!r})")
+        assert seen == "'7'"
+
+
 def test_reading_a_rows_default_costs_no_restart(tmp_path: Path) -> None:
     with scripts(tmp_path, "PRICES = [0] * 400_000") as run:
-        assert run("[Script('a').run('', '0') for _ in range(1000)]", "FEES[7]['fr']") == "0"
+        busy = "[Script('a').run('', '0') for _ in range(1000)]"
+        assert run(busy, "FEES[7]['fr']") == "0"
+        assert (
+            run(busy, "sum(FEES[n]['fr'] + int(Script('a').run('', '0')) for n in range(9))") == "0"
+        )
     assert not any("restarts" in it.read_text() for it in (tmp_path / "data/logs").iterdir())
 
 

@@ -2,6 +2,7 @@
 """Pydantic's models work as they do elsewhere, in the kit and on a cluster."""
 
 import json
+import urllib.request
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
@@ -220,3 +221,35 @@ def test_a_generic_model_may_be_made_without_its_parameters():
     )
     with pytest.raises(Aborted, match="no place for `Coins.count`"):
         shelf.pass_on("Page(items=[Coins()])")
+
+
+AMOUNTS = """
+from decimal import Decimal
+from pydantic import BaseModel
+from epochwright import Entity
+
+class Transfer(BaseModel):
+    amounts: list[Decimal] = []
+    rate: float = 0
+
+class Wallet(Entity):
+    def add(self, it: Transfer, fee: Decimal = Decimal(0)) -> list[Decimal]:
+        return [*it.amounts, fee]
+"""
+
+
+def test_a_number_for_a_models_decimal_keeps_its_digits_or_is_refused(tmp_path: Path):
+    def send(arguments):
+        call = f'{{"entity": "wallet", "key": "a", "function": "add", "args": {arguments}}}'
+        while True:
+            with urllib.request.urlopen(f"{cluster.gateways[0]}/v1/batch", call.encode()) as line:
+                if (reply := json.load(line))["outcome"] != "retry":
+                    return reply.get("result") or reply["error"]["message"]
+
+    (app := tmp_path / "app.py").write_text(AMOUNTS)
+    long, exact = "1.234567890123456789", ["0.30000000000000004", "1" * 30, "19.99"]
+    with up(app, tmp_path / "data") as cluster:
+        for number in long, "98765432109876.54", "1e-400":
+            assert "send it as a string" in send(f'{{"it": {{"amounts": [1, {number}]}}}}')
+        members = f'"amounts": [{", ".join(exact)}, "{long}"], "rate": {long}'
+        assert send(f'{{"it": {{{members}}}, "fee": {long}}}') == [*exact, long, long]

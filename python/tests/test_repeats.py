@@ -207,3 +207,18 @@ def test_a_repeat_by_name_matches_if_a_validator_changes_a_default():
 
 def test_a_set_in_a_models_extra_member_is_sorted():
     assert sorted_json(Note(tags={8, 1})) == b'{"text":"","tags":[1,8]}'
+
+
+class Tip(Money):
+    percent: int
+
+
+def test_a_whole_float_for_an_int_leaves_the_other_arguments_checked():
+    class Till(Entity):
+        def sell(self, price: Money, count: int, tags=None, rate: int | float = 0) -> None: ...
+
+    till = Remote(Till, "a", lambda call: json.loads(call.arguments))
+    with pytest.raises(ValueError, match="no place for `Tip.percent`"):
+        till.sell(Tip(5, "EUR", 10), 4 / 2)
+    assert till.sell(Money(5.0, "EUR"), 4 / 2, [{2.0}, 1e22, 1.5e300], 2.0)["count"] == 2
+    assert till.sell(Money(5, "EUR"), 2.5)["count"] == 2.5
