@@ -7,4 +7,13 @@ Calls went on under the old version, and the next upgrade passed.
 
 **Cause.** A failed load is read again at once, and there is no other endpoint to ask.
 
-**Still open.** No fix was tried, and no test shows it. A pause before the second read would only move the limit. We kept the fix for H107, since a refusal that changes nothing is better than a wait without end.
+**Fix.** A denial now counts only if a listing lacks the object too, as it does for a lone endpoint of several ([K45](K45.md)). Otherwise the worker loads that part again every 4 s.
+After a minute it believes the denial all the same. A store can go on listing an object whose data it has lost, and the upgrade would then wait without end again.
+
+**Rejected.** A pause alone before the second read would delay every true refusal by as long as the longest denial that it covers.
+
+**Test.** `a_load_outlasts_the_denial_of_an_object_that_the_store_lists` fails without the fix. `a_denial_counts_at_once_if_a_listing_agrees_and_otherwise_in_the_end` keeps the fix for H107. Both are in `crates/node/src/worker/storage/losses.rs`, and use a paused clock.
+
+**Cost.** A part of an upgrade's load that misses an object twice also lists the store. A lost object that is still listed is named a minute later.
+
+**Limits.** A store that denies an object for over a minute, or leaves it out of its listing too, looks just like one that has lost it. The upgrade is then refused, and nothing changes.

@@ -6,7 +6,7 @@
 
 **Cause.** The new workers' check reads large values. A load that is not urgent takes a missing object for one that clean-up has removed, and waits for the next checkpoint, which has the same hole. That stage of the command has no limit.
 
-**Fix.** A new worker whose load fails for damage reads that part once more, and believes a missing object only if a second endpoint agrees, where the store has one. It notes every object that this load misses, and then reads the control log to its end.
+**Fix.** A new worker whose load fails for damage reads that part once more, and believes a missing object only if a second endpoint agrees, where the store has one. Since [B70](B70.md), a listing must agree too. It notes every object that this load misses, and then reads the control log to its end.
 Clean-up never deletes what the newest checkpoint needs, and no later checkpoint needs a deleted object. So if each of those objects was already missing while this checkpoint or an earlier one was the newest, clean-up is not the cause.
 The worker then refuses the upgrade, and the command prints the reason. Otherwise it waits for the next checkpoint, as before. The rule is in `crates/node/src/worker/storage/losses.rs`.
 

@@ -3,6 +3,9 @@
 //! Clean-up never deletes what the newest checkpoint needs, and no later checkpoint needs a deleted object. So
 //! if an object was already missing while some checkpoint was the newest, clean-up is not why that checkpoint or
 //! a later one lacks it. A failure is a loss if that holds for every object that the load has missed.
+//!
+//! A store can also deny an object that it has. So a denial counts only if a listing lacks the object too, or
+//! once it has lasted, since a store may also go on listing what it has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +15,30 @@ use bytes::Bytes;
 use epochwright_engine::Epoch;
 use epochwright_snapshot::{Error, Listed, ObjectStore, Part};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::is_damage;
+use crate::tuning::TUNING;
+
+/// Repeats a load that has failed, until it succeeds or the denials that it meets count.
+pub(super) async fn load_again<T, F>(
+    store: &dyn ObjectStore,
+    load: impl Fn(Missed) -> F,
+) -> (Result<T, Error>, Missed)
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let deadline = Instant::now() + TUNING.store.patience;
+    loop {
+        let missed = Missed::default();
+        let loaded = load(missed.clone()).await;
+        if !is_damage(&loaded) || Instant::now() >= deadline || missed.are_unlisted(store).await {
+            return (loaded, missed);
+        }
+        tracing::warn!("the store denies objects, and no listing confirms that they are missing");
+        sleep(TUNING.store.damage_pause).await;
+    }
+}
 
 /// For each missing object, the first checkpoint that was the newest after it was missed.
 #[derive(Clone, Default)]
@@ -33,6 +60,12 @@ pub(super) struct Missed(Arc<Mutex<BTreeSet<String>>>);
 impl Missed {
     pub(super) fn watch<S: ObjectStore>(&self, store: S) -> Watched<S> {
         Watched { store, missed: self.clone() }
+    }
+
+    async fn are_unlisted(&self, store: &dyn ObjectStore) -> bool {
+        let missed = self.0.lock().clone();
+        let lacks_all = |listed: Vec<Listed>| !listed.iter().any(|it| missed.contains(&it.name));
+        missed.is_empty() || store.list().await.is_ok_and(lacks_all)
     }
 }
 
@@ -66,9 +99,36 @@ impl<S: ObjectStore> ObjectStore for Watched<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use epochwright_snapshot::MemoryStore;
 
     use super::*;
+
+    /// Loads an object whose reads are denied for so long. Returns whether it got it, and the time that it took.
+    async fn load_denied(is_listed: bool, denial: Duration) -> (bool, Duration) {
+        let (store, began) = (MemoryStore::default(), Instant::now());
+        store.put(if is_listed { "a" } else { "b" }, "value".into()).await.unwrap();
+        let load = async |missed: Missed| match began.elapsed() < denial {
+            true => missed.watch(MemoryStore::default()).get("a", Part::Last(1)).await,
+            false => store.get("a", Part::Last(1)).await,
+        };
+        (load_again(&store, load).await.0.is_ok(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_outlasts_the_denial_of_an_object_that_the_store_lists() {
+        for seconds in [0, 3, 50] {
+            assert!(load_denied(true, Duration::from_secs(seconds)).await.0, "for {seconds} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_denial_counts_at_once_if_a_listing_agrees_and_otherwise_in_the_end() {
+        assert_eq!(load_denied(false, Duration::MAX).await, (false, Duration::ZERO));
+        let (is_loaded, took) = load_denied(true, Duration::MAX).await;
+        assert!(!is_loaded && took <= TUNING.store.patience + TUNING.store.damage_pause);
+    }
 
     async fn missing(names: &[&str]) -> Missed {
         let missed = Missed::default();

@@ -27,7 +27,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use self::losses::{Losses, Missed};
+use self::losses::{Losses, Missed, load_again};
 use self::pacer::Pacer;
 use self::retry::Retry;
 use self::room::Room;
@@ -242,6 +242,7 @@ impl Storage {
         let check = schema.map(|it| with_progress(check_of(&self.application, it), &counter));
         let (snapshots, retry) = (self.snapshots.clone(), self.retry);
         let (losses, view_check) = (self.losses.clone(), Arc::clone(&self.view_check));
+        let store = Arc::clone(&self.store);
         let paced = move |mut all: VerifiedSnapshots| {
             all.snapshots = match rate {
                 Some(rate) => all.snapshots.through(|store| PacedStore::new(store, rate)),
@@ -269,9 +270,14 @@ impl Storage {
                 let (mut loaded, mut is_lost) = (load(&usual, &part).await, false);
                 // A loss ends an upgrade, so one endpoint's word is not enough.
                 if check.is_some() && is_damage(&loaded) {
-                    let (missed, mut watched) = (Missed::default(), snapshots.clone());
-                    watched.snapshots = watched.snapshots.through(|it| missed.watch(Sceptical(it)));
-                    loaded = load(&paced(watched), &part).await;
+                    let attempt = |missed: Missed| {
+                        let mut all = snapshots.clone();
+                        all.snapshots = all.snapshots.through(|it| missed.watch(Sceptical(it)));
+                        let (all, part) = (paced(all), &part);
+                        async move { load(&all, part).await }
+                    };
+                    let missed;
+                    (loaded, missed) = load_again(&*store, attempt).await;
                     if is_damage(&loaded)
                         && let Some(newest) = view_check.newest_checkpoint().await
                     {
