@@ -8,6 +8,7 @@
 
 **Fix.** A run that only recovers leaves that check out. It ends with a drain, which needs a working log, and the next run waits for all three replicas.
 
-**Test.** None, since the case needs the old program. By hand, the folder opened after 59 s on a busy machine, with all 2,000 replies.
+**Test.** `a_run_that_only_recovers_does_not_wait_for_replicas_that_may_be_of_another_release` covers the choice of checks, and fails without the fix. No test runs the whole case, which needs the old program.
+By hand, the folder opened after 59 s on a busy machine, with all 2,000 replies.
 
 **Cost.** None.

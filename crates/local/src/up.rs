@@ -162,12 +162,19 @@ struct Launch {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Purpose {
+pub(crate) enum Purpose {
     Serve {
         version: u64,
     },
     /// Stop as soon as another version can start.
     Recover,
+}
+
+impl Purpose {
+    /// A recovery's drain shows that the log has all that is needed, and the next run waits for the replicas.
+    pub(crate) fn awaits(self, check: &Check) -> bool {
+        !(check.needs_own_release && self == Self::Recover)
+    }
 }
 
 fn run_once(
@@ -188,8 +195,7 @@ fn run_once(
     // The program that recovers is another one.
     let build = Build { has_actions: build.has_actions && purpose != Purpose::Recover, ..build };
     let mut topology = Topology::new(args, build, dir, program.clone(), known, partitions)?;
-    // Its drain shows that the log has all that is needed, and the next run waits for the replicas.
-    topology.replica_checks.retain(|it| !(it.needs_own_release && purpose == Purpose::Recover));
+    topology.replica_checks.retain(|it| purpose.awaits(it));
     folder.write_layout(&topology.layout)?;
 
     let requests = Requests::open(dir)?;

@@ -215,6 +215,7 @@ mod tests {
     use clap::Parser;
 
     use super::*;
+    use crate::up::Purpose;
 
     #[derive(Parser)]
     struct Arguments {
@@ -250,6 +251,17 @@ mod tests {
         let storage = builder.replicated(build, ports).unwrap();
         builder.worker(0, &storage, "127.0.0.1:1").unwrap();
         builder.processes.pop().unwrap().command
+    }
+
+    #[test]
+    fn a_run_that_only_recovers_does_not_wait_for_replicas_that_may_be_of_another_release() {
+        let dir = tempfile::tempdir().unwrap();
+        let Up::Up(args) = Arguments::parse_from(["app", "up", "--replicated"]).up;
+        let program = Program { path: "sh".into(), arguments: Vec::new() };
+        let mut builder = TopologyBuilder::new(&args, dir.path(), program).unwrap();
+        builder.embedded_replicas([1, 2, 3], new_replica);
+        let awaited = |run: Purpose| builder.replica_checks.iter().any(|it| run.awaits(it));
+        assert_eq!([Purpose::Recover, Purpose::Serve { version: 1 }].map(awaited), [false, true]);
     }
 
     #[test]
