@@ -45,4 +45,16 @@ Without the fix its event was lost, and with it the event appeared. That is one 
 
 **Test.** `nor_does_a_standby_that_has_followed_the_cuts_of_a_replay_that_differed`, which failed without the fix.
 
-**Limit.** The doubt ends with the next checkpoint. By reading, a standby that has not even reached those cuts by then still believes them. That loses an event only if the standby is also promoted before the event is published.
+**Cost.** None without the option.
+
+## A standby that lags
+
+**Found** by reading, and then shown by the test below. We did not run it on real processes.
+
+**Seen.** The doubt ended with the next checkpoint. A worker that read of that checkpoint before its standbys had reached the blank cuts believed them. It then took over, and the first run's event never appeared.
+
+**Fix.** If a view may have accepted a replay that differed, its first checkpoint makes each worker drop the standbys that are behind it. They are loaded from that checkpoint, so they never apply the cuts before it.
+
+**Test.** `nor_does_one_that_reaches_those_cuts_only_after_the_next_checkpoint`, which failed without the fix.
+
+**Cost.** With the option, some standbys are loaded once more. The same rule fixes [W135](W135.md).

@@ -181,6 +181,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W130](W130.md) | A run counted although its callee had seen half a set-up | fixed |
 | [W133](W133.md) | An interrupted trial made a cache stay for good | fixed |
 | [W138](W138.md) | A pause of a worker made it undo a set-up in part | fixed |
+| [W135](W135.md) | A standby applied a first run that an accepted replay had replaced | fixed |
 | [B68](B68.md) | A cache that is cleared when full can abort | open |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
@@ -397,6 +398,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B69](B69.md) | One of two equal imports halted for a row that never ran | fixed |
 | [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | open |
 | [B73](B73.md) | The audit did not log lost replies after it had stopped the cluster | fixed |
+| [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | fixed |
 | [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | partly fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
 | [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |

@@ -57,21 +57,60 @@ fn nor_does_a_crash_after_a_replay_that_agreed_and_ran_more_calls() {
     assert!(publishes(1) && publishes(2), "they are lost:\n{printed}");
 }
 
+/// The call r1 has returned 1, under a version that recorded its outputs but not its types. There is no checkpoint,
+/// and its event has not been published.
+fn after_a_crash_without_types() -> World {
+    let mut world = World::default();
+    run(&mut world, "hold saves events; start a; view a; run 50; call-event r1; run 50");
+    run(&mut world, "kill a; lose-held; release events");
+    world.forget_types();
+    world
+}
+
+/// After that, another version's replay has published 2, and crashed before its checkpoint.
+fn after_another_versions_crash() -> World {
+    let mut world = after_a_crash_without_types();
+    let other = "start a version=2 stride=2 accept-through=1000; view a; run 300";
+    let printed = run(&mut world, &format!("{other}; kill a; lose-held; hold events"));
+    assert!(printed.contains(r#""value":2}"#) && !printed.contains("announces"), "{printed}");
+    world
+}
+
 #[test]
 fn nor_does_a_standby_that_has_followed_the_cuts_of_a_replay_that_differed() {
     for (dead, heir) in [("a", "b"), ("b", "a")] {
-        let mut world = World::default();
-        run(&mut world, "hold saves events; start a; view a; run 50; call-event r1; run 50");
-        run(&mut world, "kill a; lose-held; release events");
-        world.forget_types();
-        let other = "start a version=2 stride=2 accept-through=1000; view a; run 300";
-        let printed = run(&mut world, &format!("{other}; kill a; lose-held; hold events"));
-        assert!(printed.contains(r#""value":2}"#) && !printed.contains("announces"), "{printed}");
+        let mut world = after_another_versions_crash();
         run(&mut world, "start a b standbys=true accept-through=1000");
         run(&mut world, &format!("view a b; run 300; kill {dead}; lose-held; release events"));
         let printed = run(&mut world, &format!("view {heir}; run 300"));
         assert!(printed.contains("runs in view 4"), "{printed}");
         assert!(printed.contains(r#""value":1}"#), "it is lost:\n{printed}");
+    }
+}
+
+#[test]
+fn nor_does_one_that_reaches_those_cuts_only_after_the_next_checkpoint() {
+    let mut world = after_another_versions_crash();
+    run(&mut world, "start a b accept-through=1000; view a; run 300");
+    // So b reads that it is to take over, and of the checkpoint, before it has applied anything.
+    let printed = run(&mut world, "hold b; intend b; release saves; run 300");
+    assert!(printed.contains("announces"), "{printed}");
+    run(&mut world, "release b; run 300; kill a; lose-held; release events");
+    let printed = run(&mut world, "view b; run 300");
+    assert!(printed.contains("runs in view 4"), "{printed}");
+    assert!(printed.contains(r#""value":1}"#), "it is lost:\n{printed}");
+}
+
+#[test]
+fn a_standby_takes_no_writes_of_a_first_run_that_a_checkpoint_has_replaced() {
+    for (dead, heir) in [("a", "b"), ("b", "a")] {
+        let mut world = after_a_crash_without_types();
+        run(&mut world, "start a b version=2 stride=2 standbys=true accept-through=1000");
+        let printed = run(&mut world, "view a b; run 300; release saves; run 300");
+        assert!(printed.contains(r#""value":2}"#) && printed.contains("announces"), "{printed}");
+        run(&mut world, &format!("kill {dead}; view {heir}; run 300"));
+        let printed = run(&mut world, "call r2; run 50");
+        assert!(printed.contains("answers r2 = 4"), "{printed}");
     }
 }
 

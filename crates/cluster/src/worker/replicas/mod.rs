@@ -57,6 +57,8 @@ pub(super) struct Replicas {
     has_next_standbys: bool,
     /// How many of its partitions in the newest view were standbys.
     promoted: usize,
+    /// The newest view may have accepted a replay that differed, and has announced no checkpoint yet.
+    may_have_diverged: bool,
     loads: Loads,
     ahead: SavedAhead,
     checks: Checks,
@@ -90,7 +92,7 @@ impl Replicas {
             self.all.values_mut().for_each(|replica| replica.roll_back(base));
             self.read_cuts_after(&cx.history, base);
         }
-        self.promoted = 0;
+        (self.promoted, self.may_have_diverged) = (0, cx.may_have_diverged());
         self.assign_roles(cx);
     }
 
@@ -112,7 +114,10 @@ impl Replicas {
         }
         cx.history.forget_before(self.oldest());
         let parts: usize = self.all.values().map(|it| it.bytes_through(base)).sum();
-        if parts + cx.history.bytes_before(base) > cx.settings.load_bytes {
+        // After a replay that differed, the cuts before this checkpoint need not lead to it.
+        if std::mem::take(&mut self.may_have_diverged)
+            || parts + cx.history.bytes_before(base) > cx.settings.load_bytes
+        {
             self.give_up(cx, |replica| replica.at < base);
         }
         self.assign_roles(cx);
