@@ -6,5 +6,11 @@
 
 **Cause.** A note is computed only after a call's fetch has failed. Those commands and the scrub still count it as a lost value.
 
-**Still open.** No fix was tried. The owner should compute the lost notes of a partition when its scrub meets the loss, and save them again.
-Meanwhile put the object back, or call a writing function on every entity of the type. In one run, `upgrade` and `purge` passed after that. `an_upgrades_check_needs_no_lost_index_note` is expected to fail.
+**Fix.** None was built. The owner should compute the lost notes of a partition when its scrub meets the loss, and save them again.
+The check could simply pass over notes, but that is not safe. An upgrade that drops or changes an index leaves a lost note that [can no longer be computed](L47.md), so the entity would be locked for good.
+
+**Test.** `an_upgrades_check_needs_no_lost_index_note` is expected to fail.
+
+**Cost.** None, since nothing has changed.
+
+**Still open.** Put the object back, or call a writing function on every entity of the type. In one run, `upgrade` and `purge` passed after that.

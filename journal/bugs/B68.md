@@ -8,5 +8,10 @@ Since the fix for [W128](W128.md), one that evicts its oldest entry aborts too, 
 **Cause.** [The second run](../globals.md#counters) starts with the cache that the first has left, so it misses at other places and makes other calls. The cache's size or its integers then differ, as a counter's do.
 The function is doubted on that worker from then on.
 
-**Still open.** No fix was tried. To ignore collections there would bring back [W128](W128.md), which commits duplicates, while this abort has no effect.
-Such a cache lasts for only one function, so it needs no limit. `test_a_cache_that_is_cleared_when_full_commits` is expected to fail.
+**Fix.** None was tried. To ignore collections there would bring back [W128](W128.md), which commits duplicates, while this abort has no effect.
+
+**Test.** `test_a_cache_that_is_cleared_when_full_commits` is expected to fail.
+
+**Cost.** None, since nothing has changed. The abort is itself a cost of the fixes for K11 and W128.
+
+**Still open.** Such a cache lasts for only one function, so it needs no limit.

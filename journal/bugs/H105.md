@@ -7,11 +7,15 @@
 **Cause, by reading.** The log refuses the epoch, and that ends the view. [The fix for H96](H96.md) sheds timers only while the log says that it is short. That does not depend on the size of the refused record, so the log has room again, and the timer runs again.
 Nothing remembers which timer caused the refusal, and a timer is never given up.
 
-**Not fixed.** We weighed two rules, and built neither.
+**Fix.** None. We weighed two rules, and built neither.
 
 | rule | why not |
 |---|---|
 | Shed all writers for a while after a refusal. | It stops every timer and call for the sake of one, and the view still ends after each wait. |
 | Shed only what is too large for the log. | That is the right rule. But workers hear only one of three states from the log, and not its free bytes, so it changes the protocol. |
 
-**Still open.** `testing/known-bugs/timer-that-never-fits-ends-every-view.py` is expected to fail, and did in three runs of three. A disk of [the documented size](../../docs/operations/sizing.md#the-log) avoids it.
+**Test.** `testing/known-bugs/timer-that-never-fits-ends-every-view.py` is expected to fail, and did in three runs of three.
+
+**Cost.** None, since nothing has changed.
+
+**Still open.** A disk of [the documented size](../../docs/operations/sizing.md#the-log) avoids it.

@@ -7,6 +7,11 @@ The worker's log named the object. So did `backup` and `purge`, which both faile
 
 **Cause.** `import` notes its rows' IDs in pages of text, and reads them all before it sends a row. A page of over 255 bytes is a large value, and [mirrors](L33.md#mirrors) leave those out. A page is written once, so it can neither be overwritten nor deleted, as other lost values can.
 
-**Still open.** No fix was built. Keeping the pages in a sorted map would change the stored format, and what old logs replay to. Going on without a page is not safe, since it may be the only record that another run holds an ID, or that one was withdrawn.
+**Fix.** None was built. Keeping the pages in a sorted map would change the stored format, and what old logs replay to. Going on without a page is not safe, since it may be the only record that another run holds an ID, or that one was withdrawn.
 The same object usually has the rows' replies too, whose IDs then get `retry` in any case.
-Put the object back, or restore a backup. Otherwise import only the rows that have not run, under a new name, which does not mend backups and purges. `an_imports_notes_outlive_a_lost_object` is expected to fail.
+
+**Test.** `an_imports_notes_outlive_a_lost_object` is expected to fail.
+
+**Cost.** None, since nothing has changed.
+
+**Still open.** Put the object back, or restore a backup. Otherwise import only the rows that have not run, under a new name, which does not mend backups and purges.

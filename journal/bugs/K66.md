@@ -18,7 +18,7 @@ The second run shows that the growth itself pauses nothing.
 **Cause of the growth that does not end.** A coordinator marks a move ready only while it wants every newcomer in it. One that misses a heartbeat or a probe drops out, for a second at first, and the move then expires and is planned again. Its return changes the plan once more.
 Among 32 starved newcomers, one is nearly always out. In the second run they were given new partitions 409 times. The logs do not say which test each of them missed. The first sighting fits: its store refused reads, and its plan changed several times.
 
-**Not fixed.** We weighed three rules, and built none.
+**Fix.** None. We weighed three rules, and built none.
 
 | rule | why not |
 |---|---|
@@ -26,4 +26,8 @@ Among 32 starved newcomers, one is nearly always out. In the second run they wer
 | Let the plan only shrink after some time. | A later, healthy newcomer would wait behind one whose load is stuck. |
 | Let every drop-out lengthen the wait of all later ones. | A few would join, and the rest would need 32 s without a lapse. |
 
-**Still open.** `a_growth_goes_on_although_its_newcomers_pause_in_turns` is expected to fail. Adding a few workers at a time should avoid it.
+**Test.** `a_growth_goes_on_although_its_newcomers_pause_in_turns` is expected to fail.
+
+**Cost.** None, since nothing has changed.
+
+**Still open.** Adding a few workers at a time should avoid it.

@@ -19,4 +19,7 @@ One that uses the event's `id` does so only if entity, key and value are equal t
 
 **Still open.** After the operator has emptied the workers' folders, nothing that the cluster has knows of the lost epochs: it looks like any restart on new machines.
 So it would have to skip ahead at every such start, or on an option. A restore can do that because its cut has no predecessor, and its checkpoint is stored under the new epoch. In a running log each cut must follow the last, so it takes a change of the protocol and of the replay. That was not built.
-`log-that-goes-back-reuses-positions.py` in `testing/known-bugs` is expected to fail.
+
+**Test.** `log-that-goes-back-reuses-positions.py` in `testing/known-bugs` is expected to fail. It can pass by luck.
+
+**Cost.** None, since only the guide has changed.

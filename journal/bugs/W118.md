@@ -4,7 +4,9 @@
 
 **Seen.** Equal calls committed 119, 100 and 100, since a set-up's table was emptied while its flag stayed set.
 
-**Cause and fix.** Each flag was neither watched nor known to be out of sight.
+**Cause.** Each flag was neither watched nor known to be out of sight.
+
+**Fix.** Each is now one or the other.
 
 | the flag was | now |
 |---|---|

@@ -12,12 +12,17 @@ The error is at most 30 s beyond the confirmed time, since a longer jump voids t
 
 The simulator meant its operator to act only after the faults, but `nudge_clocks` sets one last clock after a sleep that can outlast them. That is why few seeds get here. A real clock can jump then too, so the check and that fault both stay.
 
-**Still open.** None of these was built.
+**Fix.** None of these was built.
 
 | option | |
 |---|---|
 | Accept a confirmation for only 2 s | With a slow log or a recovery, every confirmation could lapse before an epoch uses it. |
 | Take the confirmed time, and not the clocks' | The time would be up to 30 s behind right clocks, and be carried on from there. |
 | Void a confirmation if a worker's wall clock has moved against its monotonic clock since the confirmed time | This looks right. But each worker's reading would have to say so, which changes what workers send each other. |
+| In a standstill, let each worker report its wall clock without the jumps of the last 30 s | It changes no message. But an operator usually ends a standstill by setting a clock right, and the reported clock would then be the wrong one. |
 
 **Test.** `a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time` in `testing/sim/tests/seeds.rs` runs the seed, and is expected to fail. A change of the simulator's timing can make the seed miss the case without fixing it.
+
+**Cost.** None, since nothing has changed.
+
+**Still open.** Confirm the time only once the machines' clocks have been set.
