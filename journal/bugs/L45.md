@@ -33,6 +33,14 @@ Without the fix its event was lost, and with it the event appeared. That is one 
 **Still open** if the option is taken away between the second crash and the next checkpoint, and the replay then agrees. Nothing in the log shows that a view's replay differed, so a whole fix needs a new field in its cuts.
 `nor_does_it_if_the_option_has_been_taken_away` is expected to fail.
 
+We compared the control log after such a second crash with the one after a replay that had agreed. In the test's cluster they were equal, byte for byte. So without the option, a recovery must treat both alike:
+
+| it can | result |
+|---|---|
+| believe the blank cuts | That is the loss. |
+| doubt them | That is the rule above, which failed three seeds. |
+| refuse, and ask for the option | We built this. It stopped the loss, but also the cluster whose replay had agreed. So after a crash under an earlier release, a plain failover before the first checkpoint would stop the workers, until an operator gave up final replies. We left it out. |
+
 ## Standbys
 
 **Found** by reading, and then shown by the test below. We did not run it on real processes.
