@@ -8,7 +8,7 @@
 //! once it has lasted, since a store may also go on listing what it has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,34 +20,41 @@ use tokio::time::{Instant, sleep};
 use super::is_damage;
 use crate::tuning::TUNING;
 
-/// Repeats a load that has failed, until it succeeds or the denials that it meets count.
-pub(super) async fn load_again<T, F>(
-    store: &dyn ObjectStore,
-    load: impl Fn(Missed) -> F,
-) -> (Result<T, Error>, Missed)
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let deadline = Instant::now() + TUNING.store.patience;
-    loop {
-        let missed = Missed::default();
-        let loaded = load(missed.clone()).await;
-        if !is_damage(&loaded) || Instant::now() >= deadline || missed.are_unlisted(store).await {
-            return (loaded, missed);
-        }
-        tracing::warn!("the store denies objects, and no listing confirms that they are missing");
-        sleep(TUNING.store.damage_pause).await;
-    }
+#[derive(Clone, Default)]
+pub(super) struct Losses {
+    /// For each missing object, the first checkpoint that was the newest after it was missed.
+    since: Arc<Mutex<BTreeMap<String, Epoch>>>,
+    /// When a listing first failed to confirm a denial. It outlives a load, since each checkpoint may end one.
+    first_doubt: Arc<OnceLock<Instant>>,
 }
 
-/// For each missing object, the first checkpoint that was the newest after it was missed.
-#[derive(Clone, Default)]
-pub(super) struct Losses(Arc<Mutex<BTreeMap<String, Epoch>>>);
-
 impl Losses {
+    /// Repeats a load that has failed, until it succeeds or the denials that it meets count.
+    pub(super) async fn load_again<T, F>(
+        &self,
+        store: &dyn ObjectStore,
+        load: impl Fn(Missed) -> F,
+    ) -> (Result<T, Error>, Missed)
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        loop {
+            let missed = Missed::default();
+            let loaded = load(missed.clone()).await;
+            if !is_damage(&loaded)
+                || missed.are_unlisted(store).await
+                || self.first_doubt.get_or_init(Instant::now).elapsed() >= TUNING.store.patience
+            {
+                return (loaded, missed);
+            }
+            tracing::warn!("the store denies objects, and no listing shows that they are missing");
+            sleep(TUNING.store.damage_pause).await;
+        }
+    }
+
     /// Whether a failed load of `checkpoint` shows a loss. The log must have named the `newest` after that failure.
     pub(super) fn judge(&self, missed: &Missed, checkpoint: Epoch, newest: Epoch) -> bool {
-        let (mut since, missed) = (self.0.lock(), missed.0.lock());
+        let (mut since, missed) = (self.since.lock(), missed.0.lock());
         let epochs = missed.iter().map(|name| *since.entry(name.clone()).or_insert(newest));
         epochs.max().is_none_or(|last| last <= checkpoint)
     }
@@ -106,28 +113,33 @@ mod tests {
     use super::*;
 
     /// Loads an object whose reads are denied for so long. Returns whether it got it, and the time that it took.
-    async fn load_denied(is_listed: bool, denial: Duration) -> (bool, Duration) {
+    async fn load_denied(losses: &Losses, is_listed: bool, denial: Duration) -> (bool, Duration) {
         let (store, began) = (MemoryStore::default(), Instant::now());
         store.put(if is_listed { "a" } else { "b" }, "value".into()).await.unwrap();
         let load = async |missed: Missed| match began.elapsed() < denial {
             true => missed.watch(MemoryStore::default()).get("a", Part::Last(1)).await,
             false => store.get("a", Part::Last(1)).await,
         };
-        (load_again(&store, load).await.0.is_ok(), began.elapsed())
+        (losses.load_again(&store, load).await.0.is_ok(), began.elapsed())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_load_outlasts_the_denial_of_an_object_that_the_store_lists() {
         for seconds in [0, 3, 50] {
-            assert!(load_denied(true, Duration::from_secs(seconds)).await.0, "for {seconds} s");
+            let denial = Duration::from_secs(seconds);
+            assert!(load_denied(&Losses::default(), true, denial).await.0, "for {seconds} s");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_denial_counts_at_once_if_a_listing_agrees_and_otherwise_in_the_end() {
-        assert_eq!(load_denied(false, Duration::MAX).await, (false, Duration::ZERO));
-        let (is_loaded, took) = load_denied(true, Duration::MAX).await;
-        assert!(!is_loaded && took <= TUNING.store.patience + TUNING.store.damage_pause);
+        let losses = Losses::default();
+        assert_eq!(load_denied(&losses, false, Duration::MAX).await, (false, Duration::ZERO));
+        let half = TUNING.store.patience / 2;
+        let cancelled = tokio::time::timeout(half, load_denied(&losses, true, Duration::MAX)).await;
+        assert!(cancelled.is_err());
+        let (is_loaded, took) = load_denied(&losses, true, Duration::MAX).await;
+        assert!(!is_loaded && took <= half + TUNING.store.damage_pause, "it began to wait anew");
     }
 
     async fn missing(names: &[&str]) -> Missed {

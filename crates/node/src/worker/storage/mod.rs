@@ -27,7 +27,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use self::losses::{Losses, Missed, load_again};
+use self::losses::{Losses, Missed};
 use self::pacer::Pacer;
 use self::retry::Retry;
 use self::room::Room;
@@ -277,7 +277,7 @@ impl Storage {
                         async move { load(&all, part).await }
                     };
                     let missed;
-                    (loaded, missed) = load_again(&*store, attempt).await;
+                    (loaded, missed) = losses.load_again(&*store, attempt).await;
                     if is_damage(&loaded)
                         && let Some(newest) = view_check.newest_checkpoint().await
                     {
