@@ -189,6 +189,11 @@ impl State {
         self.first_event = first;
     }
 
+    /// As worker 0 does, if another topic needs the place of one that has no events left.
+    pub(crate) fn remove_topics_record(&mut self) {
+        self.topic_changes = vec![self.decided.topics().change("tickets", None)];
+    }
+
     /// As a purge does, once the topic has all events from before `epoch`.
     pub(crate) fn fence_events(&mut self, epoch: u64) {
         let mut record = self.decided.topics().get("tickets").unwrap().clone();

@@ -323,6 +323,20 @@ async fn dropped_events_are_not_served_although_the_log_shows_them_again() {
     assert_eq!(client.get(&format!("{ALL}&after={cursor}")).await.status, 410);
 }
 
+/// A known issue: see `journal/bugs/K7.md`.
+#[tokio::test]
+#[should_panic(expected = "they are served again")]
+async fn nor_are_they_once_their_topic_has_given_up_its_record() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    drop_events(&cluster, client, 4).await;
+    cluster.change(|state| state.remove_topics_record());
+    assert_eq!(values(client, ALL).await, [0; 0]);
+    cluster.change(|state| state.first_event = 0);
+    assert_eq!(values(client, ALL).await, [0; 0], "they are served again");
+}
+
 #[tokio::test]
 async fn events_that_vanish_without_a_record_are_an_error_for_whoever_would_miss_them() {
     let (cluster, gateway) = Cluster::start().await;
