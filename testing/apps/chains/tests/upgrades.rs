@@ -1450,6 +1450,27 @@ fn a_pending_timer_loses_no_digit_and_no_item() {
 }
 
 #[test]
+fn a_pending_timer_loses_no_entry_of_a_map_that_becomes_a_struct() {
+    type Map = BTreeMap<String, u32>;
+    #[value]
+    pub struct Price {
+        #[serde(default)]
+        cents: u32,
+    }
+    #[value]
+    pub struct Open {
+        #[serde(flatten)]
+        rest: Map,
+    }
+    let upgrade = |value| Cluster::new(ringing!(ring(Map), "1"), value);
+    assert_eq!(upgrade(r#"{"cents":500}"#).try_upgrade(ringing!(ring(Price), "2")), Ok(()));
+    assert_eq!(upgrade(r#"{"amount":500}"#).try_upgrade(ringing!(ring(Open), "2")), Ok(()));
+    upgrade(r#"{"amount":500}"#).refuse(ringing!(ring(Price), "2"), "`amount` would be lost");
+    Cluster::new(ringing!(ring(Open), "1"), r#"{"amount":500}"#)
+        .refuse(ringing!(ring(Price), "2"), "`amount` would be lost");
+}
+
+#[test]
 fn a_wide_integer_does_not_turn_into_its_bytes() {
     assert!(is_accepted!(5, u128 => Option<u128>));
     assert!(!is_accepted!(5, u128 => Vec<u8>));

@@ -179,6 +179,11 @@ impl Shapes<'_> {
             _ => {}
         }
         was.map_or(Ok(()), |was| self.check_absent(stored, was, is))?;
+        if self.is_arguments
+            && let Some(part) = is.and_then(|is| old.part_passed_over(new, is, stored))
+        {
+            return Err(format!("its part `{part}` would be lost"));
+        }
         match stored {
             Value::Array(items) => items.iter().enumerate().try_for_each(|(at, item)| {
                 let name = |record: Option<&Record>| Some(record?.at(at)?.name.clone());
@@ -409,6 +414,26 @@ impl Node {
             return Err("repeated items would be lost".into());
         }
         Ok(())
+    }
+
+    /// An entry or an item that this type read, and for which the record `is` of the `new` type has no place.
+    fn part_passed_over(&self, new: &Self, is: &Record, stored: &Value) -> Option<String> {
+        let was = self.record(stored);
+        match stored {
+            // Another variant may read it.
+            _ if !new.untagged.is_empty() => None,
+            Value::Array(items) => {
+                let beyond = usize::from(is.tag.is_some()) + is.members.len()..items.len();
+                let mut read = beyond.filter(|at| was.is_none_or(|was| was.at(*at).is_some()));
+                read.find(|at| !items[*at].is_nil()).map(|at| at.to_string())
+            }
+            Value::Map(entries) if new.values.is_none() => {
+                let was_entry = |key| was.is_none() || self.is_entry(was, key) == Some(true);
+                let mut read = entries.iter().filter(|(key, it)| was_entry(key) && !it.is_nil());
+                read.find(|(key, _)| !is.has(key))?.0.as_str().map(Into::into)
+            }
+            _ => None,
+        }
     }
 
     /// Whether `key` would be an entry of a map, and not a member. `None` if there is no such map.
