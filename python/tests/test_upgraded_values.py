@@ -358,6 +358,79 @@ def test_a_pending_timer_loses_no_digit_and_no_item(tmp_path: Path) -> None:
         assert not files.upgrade(version("n: int | float, items: tuple[float, ...]"), "--check")
 
 
+def ringing(hint: str, value: str = "None", declarations: str = "") -> str:
+    return (
+        f"{HEAD}\nfrom datetime import timedelta\n{declarations}\nclass Thing(Entity):\n"
+        f"    def arm(self) -> None: self.after(timedelta(days=1)).ring({value})\n"
+        f"    def ring(self, it: {hint}) -> None: pass\n"
+    )
+
+
+def test_a_pending_timer_loses_no_part_that_its_new_type_passes_over(tmp_path: Path) -> None:
+    def version(by_name: str, by_place: str) -> str:
+        types = f"class A(Value): {by_name}\nclass B(Value, array_like=True, tag=True): {by_place}"
+        return ringing("tuple[A, B]", declarations=types)
+
+    both = "net: int; tax: int"
+    record = f"class B(Value, array_like=True, tag=True): {both}"
+    first = ringing("tuple[dict[str, int], B]", "({'net': 500, 'tax': 95}, B(500, 95))", record)
+    files = Files(tmp_path)
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").arm()
+        for harmful in (version("net: int", both), version(both, "net: int")):
+            assert "would be lost" in files.upgrade(harmful, "--check"), harmful
+        assert not files.upgrade(version(both, both + "; tip: int = 0"), "--check")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W140: no shape marks bytes")
+def test_a_pending_timers_text_does_not_turn_into_other_bytes(tmp_path: Path) -> None:
+    files = Files(tmp_path)
+    first = files.make(ringing("str", "'hunter22'"))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").arm()
+        assert "would be misread" in files.upgrade(ringing("bytes"), "--check")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="W141: its samples give equal numbers"
+)
+def test_an_enum_that_a_conversion_makes_by_number_keeps_its_members(tmp_path: Path) -> None:
+    def converting(enum: str) -> str:
+        return (
+            f"{HEAD}\n{enum}\ndef by_number(code: int) -> T: return T(code)\n"
+            "class Thing(Entity):\n    it: T = field(T.NEW, convert=[by_number])\n"
+            "    def write(self) -> None: pass\n"
+        )
+
+    files = Files(tmp_path)
+    first = (
+        f"{HEAD}\nclass Thing(Entity):\n    it: int = 1\n    def write(self) -> None: self.it = 2\n"
+    )
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        if refusal := files.upgrade(converting(STATE)):
+            pytest.fail(refusal)
+        assert files.upgrade(converting(SHIFTED), "--check")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W149: no shape has a model's union")
+def test_a_model_in_a_union_is_not_read_as_another(tmp_path: Path) -> None:
+    def version(reason: str) -> str:
+        return (
+            f"{HEAD}\nfrom pydantic import BaseModel\nclass Payment(BaseModel): cents: int\n"
+            f"class Refund(BaseModel): cents: int; {reason}\n"
+            "class Line(BaseModel): what: Refund | Payment\n"
+            "class Thing(Entity):\n    lines: list[Line] = []\n"
+            "    def write(self) -> None: self.lines = [Line(what=Payment(cents=500))]\n"
+        )
+
+    files = Files(tmp_path)
+    first = files.make(version("reason: str"))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert files.upgrade(version("reason: str = ''"), "--check")
+
+
 #: With this, an application writes the checkpoints of the builds that recorded no shapes.
 WITHOUT_SHAPES = "\nimport epochwright._schema\nepochwright._schema.shapes = lambda *_: [str]\n"
 

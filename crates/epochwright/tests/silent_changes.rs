@@ -369,6 +369,11 @@ impl Till {
         rolls[0] as u32
     }
 
+    pub fn look_up_price(&self, cents: i64) -> u64 {
+        let prices_by_hash = [cents];
+        prices_by_hash[0] as u64
+    }
+
     pub fn pay_or_draw(&mut self, cents: Option<u64>) -> u32 {
         cents.unwrap_or(self.random()) as u32
     }
@@ -583,6 +588,13 @@ fn a_random_number_may_be_cut_off_after_it_was_in_a_collection() {
 fn a_large_amount_that_may_have_been_random_aborts_too() {
     let kit = Kit::new(application!(Till));
     kit.entity::<Till>("a").pay_or_draw(Some(1 << 32)).expect_err("it committed");
+}
+
+/// A known issue: see journal/bugs/W142.md.
+#[test]
+#[should_panic = "it committed"]
+fn a_negative_amount_aborts_whatever_its_table_is_called() {
+    Kit::new(application!(Till)).entity::<Till>("a").look_up_price(-5).expect_err("it committed");
 }
 
 #[test]
