@@ -401,7 +401,6 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B66](B66.md) | More casts of hashes and random numbers aborted | partly fixed |
 | [B67](B67.md) | A flattened `HashMap` with a fixed hasher is taken for an ordered map | open |
 | [B69](B69.md) | One of two equal imports halted for a row that never ran | fixed |
-| [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | open |
 | [B73](B73.md) | The audit did not log lost replies after it had stopped the cluster | fixed |
 | [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | fixed |
 | [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | partly fixed |
