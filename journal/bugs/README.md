@@ -186,7 +186,6 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | open |
 | [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | open |
 | [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | open |
-| [W150](W150.md) | A copy of a running cluster's folder answers reads with its original's state | open |
 | [B68](B68.md) | A cache that is cleared when full can abort | open |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
