@@ -490,6 +490,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U16](U16.md) | Some of Larkspur's tests assumed that no running worker leaves the view | fixed |
 | [U14](U14.md) | Tests that could pass for a wrong reason | fixed |
 | [U13](U13.md) | The payment example's tests failed now and then | fixed |
+| [U17](U17.md) | Two of Larkspur's tests could be disturbed from outside | fixed |
 
 ## What the fixes cost
 

@@ -27,6 +27,8 @@ impl Disk {
 
     fn files_after_a_power_cut(&self) -> BTreeMap<PathBuf, Vec<u8>> {
         let copy = self.image.with_file_name("copy");
+        // A mount namespace that began meanwhile may still have the last copy, and `mount` would share its cache.
+        _ = fs::remove_file(&copy);
         fs::copy(&self.image, &copy).unwrap();
         Self::mount(copy).unwrap().files()
     }

@@ -212,6 +212,8 @@ fn a_purge_fails_and_names_a_damaged_object() {
     let padding = String::from_iter((0..30).map(|_| secret()));
     let profile = json!({"profile": format!("{text}{padding}")}).to_string();
     await_checkpoint(&client, client.call("set", "wallet/ada/set_profile", &profile).position()[0]);
+    // It must neither merge nor mend the object meanwhile.
+    cluster.freeze("worker-0").unwrap();
     let objects = fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path());
     let damaged = Vec::from_iter(objects.filter_map(|path| {
         let mut bytes = fs::read(&path).ok()?;
