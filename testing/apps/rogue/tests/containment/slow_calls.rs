@@ -9,7 +9,27 @@ use crate::rig::{Client, Rig, eventually, line};
 
 /// Starts a cluster with a chain of entities, and returns a call that needs hundreds of slow runs for it.
 fn with_long_walk() -> (Rig, [Value; 1]) {
-    (with_chain(&[]), [line("walk", "walker", "wander", json!({"from": "k0", "vice": "doze"}))])
+    (with_chain(&[]), [walk("walk", "doze")])
+}
+
+fn walk(id: &str, vice: &str) -> Value {
+    line(id, "walker", "wander", json!({"from": "k0", "vice": vice}))
+}
+
+/// The reply to a walk over several workers. One that evictions have left alone has the whole chain,
+/// and rightly commits the walk in one run.
+fn walk_apart(rig: &Rig, vice: &str) -> Value {
+    let lone_views = || {
+        let logs = String::from_iter((0..3).map(|n| rig.log(&format!("worker-{n}"))));
+        logs.matches(" workers=1 ").count()
+    };
+    let mut ids = (0..).map(|n| format!("{vice}-{n}"));
+    eventually("a walk over several workers", || {
+        let before = lone_views();
+        eventually("workers", || rig.client.status()?["workers"].get(1).map(drop));
+        let reply = rig.client.insist(&[walk(&ids.next()?, vice)]).remove(0);
+        (reply["outcome"] != "committed" || lone_views() == before).then_some(reply)
+    })
 }
 
 fn with_chain(environment: &[(&str, &str)]) -> Rig {
@@ -39,8 +59,7 @@ fn listed(rig: &Rig, state: &str) -> Value {
 
 #[test]
 fn a_call_whose_runs_add_up_to_too_long_is_set_aside_with_advice() {
-    let (rig, walk) = with_long_walk();
-    let error = &rig.client.insist(&walk)[0]["error"];
+    let error = &walk_apart(&with_chain(&[]), "doze")["error"];
     assert_eq!(error["code"], "set_aside");
     assert!(error["message"].as_str().unwrap().contains("Split long work"), "{error}");
 }
@@ -50,8 +69,7 @@ fn a_call_whose_runs_add_up_to_too_long_is_set_aside_with_advice() {
 fn runs_add_up_however_short_they_are() {
     let rig = with_chain(&[("EPOCHWRIGHT_CALL_TIME", "200ms")]);
     for vice in ["ponder", "nod"] {
-        let walk = line(vice, "walker", "wander", json!({"from": "k0", "vice": vice}));
-        assert_eq!(rig.client.insist(&[walk])[0]["error"]["code"], "set_aside", "{vice}");
+        assert_eq!(walk_apart(&rig, vice)["error"]["code"], "set_aside", "{vice}");
     }
 }
 
