@@ -259,7 +259,7 @@ async fn a_webhook_delivers_in_order_across_failures_and_shows_its_backlog() -> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn old_events_expire_and_their_readers_are_told() -> Result<()> {
-    let (dir, _cluster, client) = start(&["--workers", "2", "--event-retention", "3s"])?;
+    let (dir, mut cluster, client) = start(&["--workers", "2", "--event-retention", "3s"])?;
     let mut cursors = Vec::new();
     for order in 0..2 {
         check_out(&client, order..order + 1).await;
@@ -284,12 +284,15 @@ async fn old_events_expire_and_their_readers_are_told() -> Result<()> {
     let mut process = webhook.start()?;
     webhook.await_metric("gaps_total", 1.0).await;
     process.kill().await?;
+    // This event must not expire while the process starts, and so become part of the gap.
+    block_in_place(|| {
+        cluster.kill_everything()?;
+        cluster.start_again(&["--workers", "2", "--event-retention", "1day"])
+    })?;
+    check_out(&client, 2..3).await;
+    read(&client, "charges", None).await?;
     webhook.command.arg(format!("--accept-gap={}", cursors[0]));
     let _process = webhook.start()?;
-    // An earlier event could expire while the process starts, and become part of the gap.
-    let cursor = || fs::read_to_string(dir.path().join("cursor")).unwrap();
-    eventually("it accepts the gap", async || cursor().trim() != cursors[0]).await;
-    check_out(&client, 2..3).await;
     let accepted = || webhook.receiver.lock().accepted.clone();
     eventually("it goes on", async || !accepted().is_empty()).await;
     assert!(accepted().iter().all(|event| event["key"] == "2"), "{:?}", accepted());
