@@ -17,8 +17,10 @@
 
 **Cause.** A new view may publish the latest event again, as the documents say. The test took the second line for the second event, so its cursor was that of the first one's repeat, and the purge rightly kept the second. If the second event was the repeated one, the purge rightly refused the cursor.
 
-**Fix.** The test takes the cursor of an event's last copy, and compares first copies. What is served after the restart must still be exactly what was served before it.
+**Fix.** The test purges up to the last copy of the first two events, and compares first copies. What is served after the restart must still be exactly what was served before it.
 
 **Test.** We stopped a worker as soon as the first event was stored. The old test failed in that way in six runs of six, and the new one passed six, of which five had a repeat. With a kill after the second event, the old one failed six of eight runs, and the new one none of eight.
+
+**Limits.** An evicted worker may also append one of the first two events after the third. No cursor then separates them, and the test fails. We have not seen that.
 
 **Cost.** None.

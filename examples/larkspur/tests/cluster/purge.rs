@@ -294,17 +294,16 @@ fn drop_events_and_restart(options: &[&str]) {
             event => vec![event],
         }
     };
-    // A new view may publish the latest event again. A cursor is then that of its last copy.
+    // A failover may publish an event again, so the second cursor follows every copy of the first two.
     let first_copies = |mut events: Vec<Value>| {
-        events.dedup_by_key(|event| event["position"].clone());
+        let mut seen = BTreeSet::new();
+        events.retain(|event| seen.insert(event["position"].to_string()));
         events
     };
     let copies = events(&client, "");
     let before = first_copies(copies.clone());
-    let cursor = |n: usize| {
-        let last = copies.iter().rfind(|copy| copy["position"] == before[n]["position"]);
-        last.unwrap()["cursor"].as_str().unwrap()
-    };
+    let second = copies.iter().rfind(|copy| copy["position"] != before[2]["position"]).unwrap();
+    let cursor = |n: usize| [&before[0], second, &before[2]][n]["cursor"].as_str().unwrap();
     let purge = |option: String| {
         let mut purge = Command::new(*LARKSPUR);
         purge
