@@ -483,19 +483,15 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U7](U7.md) | Objects that keys shared, and an infinity that became None | fixed |
 | [U8](U8.md) | Long waits after an outage of the store, on a starved machine | not reproduced |
 | [U9](U9.md) | Four doubts about the tests | partly fixed |
-| [U12](U12.md) | The Python and TypeScript checks could fail without a change | fixed |
 | [U10](U10.md) | Commits stop for seconds after the store returns | fixed; one slow run is not explained |
 | [U11](U11.md) | Nothing committed after a second crash | not reproduced on the log that replaced Kafka |
+| [U12](U12.md) | The Python and TypeScript checks could fail without a change | fixed |
+| [U13](U13.md) | The payment example's tests failed now and then | fixed |
 | [U14](U14.md) | Tests that could pass for a wrong reason | fixed |
 | [U15](U15.md) | The tests of a slow store failed if their kill interrupted an upload | fixed |
 | [U16](U16.md) | Some of Larkspur's tests assumed that no running worker leaves the view | fixed |
-<<<<<<< HEAD
-| [U14](U14.md) | Tests that could pass for a wrong reason | fixed |
-| [U13](U13.md) | The payment example's tests failed now and then | fixed |
 | [U17](U17.md) | Two of Larkspur's tests could be disturbed from outside | fixed |
-=======
 | [U18](U18.md) | Two tests of long calls failed if evictions left one worker | fixed |
->>>>>>> 19a1c8a9 (Let a lone worker commit the walk in two tests of long calls (U18))
 
 ## What the fixes cost
 
