@@ -313,6 +313,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
 | [H107](H107.md) | `upgrade` waits without end if a large value is lost | fixed |
 | [H108](H108.md) | One lost object stops every later import under a name | open |
+| [H109](H109.md) | A replica that crashed while it truncated its journal waited for both others | fixed |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
 | [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | open |
 

@@ -120,8 +120,10 @@ impl JournalWriter {
                 self.promises.0 = Some(vote);
             }
             Change::TruncateAfter(last) => {
-                self.files.truncate(last.next_index())?;
+                // The note goes back first, or a crash in between would make the disk look like an old copy.
                 self.promises.1 = self.promises.1.min(last);
+                self.witness.lock().note(self.promises);
+                self.files.truncate(last.next_index())?;
             }
             Change::PurgeThrough(last) => {
                 self.files.skip_to(last.index + 1)?;
@@ -155,4 +157,36 @@ impl JournalWriter {
 fn encode(entry: &Entry) -> Bytes {
     let buffer = Vec::with_capacity(weight_of(entry));
     postcard::to_io(entry, buffer).expect("a vector takes any entry").into()
+}
+
+#[test]
+fn a_crash_just_after_a_truncation_leaves_a_note_that_the_disk_bears_out() {
+    use openraft::entry::RaftEntry;
+
+    use crate::embedded::settings::Settings;
+    use crate::embedded::store::Store;
+
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(&Settings::lone("", dir.path(), 1), folder::Kind::Replica).unwrap();
+    let (path, witness) = (store.folder.file("journal"), || Witness::new(dir.path(), 1));
+    StreamFiles::create(&path).unwrap();
+    let mut writer = JournalWriter {
+        folder: store.folder.clone(),
+        files: StreamFiles::recover(path).unwrap().rolled_by_caller(),
+        promises: (None, None),
+        witness: Arc::new(Mutex::new(witness())),
+        health: Arc::default(),
+        segment_bytes: 1 << 20,
+        fill: 1.0,
+    };
+    let id = |index| LogId::new(Vote::new(1, 0).leader_id, index);
+    writer.change(Change::BeginWitness).unwrap();
+    // Without shared memory there are no notes.
+    let takes_notes = super::witness::witness_path(dir.path()).exists();
+    writer.append(&[0, 1, 2].map(|index| Entry::new_blank(id(index)))).unwrap();
+    writer.change(Change::TruncateAfter(Some(id(0)))).unwrap();
+
+    let mut restarted = witness();
+    assert_eq!(restarted.confirms((None, Some(id(0)))), takes_notes);
+    assert!(!restarted.confirms((None, None)), "this disk has lost an entry");
 }
