@@ -9,6 +9,7 @@
 **Fix.** The note is lowered first. It gets the same value as before, only sooner, so it vouches for no disk that it would not have a moment later.
 
 **Test.** `a_crash_just_after_a_truncation_leaves_a_note_that_the_disk_bears_out` in `crates/log/src/embedded/replica/journal_writer.rs`, which failed without the fix.
+We ran the first case again. Without the fix the first such kill stopped commits. With it, calls committed within 1.2 s after each of eight.
 
 **Cost.** One more write to memory for each truncation.
 
