@@ -6,7 +6,7 @@
 
 **Cause.** No record may arrive as another class, and Pydantic makes `Page[Item]` a class of its own.
 
-**Fix.** Two models with one generic origin count as one class. Their members are compared as any others are, so an item that would lose a part is still refused.
+**Fix.** A model without parameters may arrive as one of its own that has them, [and no other may](W152.md). Its members are compared as any others are, so an item that would lose a part is still refused.
 
 **Test.** `test_a_generic_model_may_be_made_without_its_parameters` in `python/tests/test_pydantic_models.py` failed before the fix.
 

@@ -419,6 +419,8 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W145](W145.md) | One whole `float` turned off the typed client's check of all arguments | fixed |
 | [W147](W147.md) | A call committed on another's change to a table's row, if it put the row back | partly fixed |
 | [W148](W148.md) | A missed key of a `defaultdict` hid another call's change to it | fixed |
+| [W152](W152.md) | `Money[EUR]` arrived as `Money[USD]` | fixed |
+| [W153](W153.md) | The typed Python client gave a reused ID another call's reply | fixed |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
 | [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |

@@ -6,7 +6,7 @@
 
 **Cause.** The client [tries other forms](W67.md) that the function reads as identical values. But a default is put in as it is written, as the `int` 0 or a tuple, while the form that spells it out is decoded, to `0.0` or a list.
 
-**Fix.** Two values of a parameter also match if one, when it is sent, is read as the other. Comparing both after such a trip would be looser, since a validator could then make two values alike.
+**Fix.** Two values of a parameter also match if one, spelled out, is the JSON that the other form has. A first version decoded it again, [which was too loose](W153.md).
 
 **Test.** `test_also_if_a_default_is_not_of_the_declared_class` in `python/tests/test_repeats.py` failed before the fix.
 

@@ -91,7 +91,7 @@ def _compare(part: _Part, takes_json: bool) -> Iterable[_Part]:
         # A gateway writes a whole number so.
         return ()
     cls = getattr(type(sent), "_stands_for", type(sent))
-    if _unparametrized(cls) is _unparametrized(type(read)):
+    if cls is _unparametrized(type(read)):
         cls = type(read)
     types = [*_alternatives(part.types)]
     adopted = [it.cls for it in types if isinstance(it, kinds.CustomType)]
@@ -165,7 +165,7 @@ def _class(kind: kinds.Type) -> type | None:
 
 
 def _unparametrized(cls: type) -> type:
-    """Pydantic makes `Page[Item]` a class of its own. Only the members can tell it from `Page`."""
+    """Pydantic makes `Page[Item]` a class of its own. A plain `Page` may arrive as that."""
     return getattr(cls, "__pydantic_generic_metadata__", {}).get("origin") or cls
 
 
@@ -267,7 +267,7 @@ def _members(part: _Part, takes_json: bool) -> Iterator[_Part]:
     sent, read = (
         _shown(it) | ({} if takes_json else attributes(it)) for it in (part.sent, part.read)
     )
-    if _unparametrized(type(part.sent)) is not _unparametrized(type(part.read)):
+    if type(part.sent) not in (type(part.read), _unparametrized(type(part.read))):
         sent = {name: it for name, it in sent.items() if name in read}
     for name in sorted(sent.keys() ^ read.keys()):
         raise Changed(f"`{type(part.sent).__name__}.{name}` would not arrive as it is")

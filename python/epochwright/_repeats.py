@@ -62,21 +62,13 @@ def edited(start: bytes, edits: Sequence[Edit]) -> bytes:
 
 
 def _edited_forms(arguments: Arguments, json: bytes, start: bytes) -> list[bytes]:
-    def is_read_as(name: str, sent: Any, read: Any) -> bool:
-        """A default is put in as it is written, such as `0` for a float, and is decoded if sent."""
-        with contextlib.suppress(Exception, Abort):
-            others = msgspec.json.decode(json, type=dict[str, msgspec.Raw])
-            spelled = msgspec.Raw(sorted_json(_with_defaults(sent)))
-            form = msgspec.json.encode(others | {name: spelled})
-            return is_identical(getattr(arguments.decode(form), name), read)
-        return False
-
     def is_same_call(form: bytes) -> bool:
         with contextlib.suppress(Exception, Abort):
             values = (msgspec.structs.astuple(arguments.decode(it)) for it in (form, json))
+            plain = [msgspec.json.decode(it) for it in (form, json)]
             return all(
-                is_identical(a, b) or is_read_as(name, a, b) or is_read_as(name, b, a)
-                for name, a, b in zip(arguments.type.__struct_fields__, *values, strict=True)
+                _is_same_argument(pair, [it.get(name, msgspec.UNSET) for it in plain])
+                for name, *pair in zip(arguments.type.__struct_fields__, *values, strict=True)
             )
         return False
 
@@ -88,6 +80,23 @@ def _edited_forms(arguments: Arguments, json: bytes, start: bytes) -> list[bytes
     chosen = [*itertools.islice(choices(groups[0], groups[1:]), 4 * MAX_FORMS)]
     forms = dict.fromkeys(edited(start, it) for it in (chosen if start is json else [(), *chosen]))
     return [*itertools.islice(filter(is_same_call, forms), MAX_FORMS)]
+
+
+def _is_same_argument(values: list[Any], plain: list[Any]) -> bool:
+    """`plain` is what each of two forms has for it in JSON, if anything."""
+    if is_identical(*values):
+        # A model also shows which of its members were given.
+        is_toggled = (plain[0] is msgspec.UNSET) != (plain[1] is msgspec.UNSET)
+        return not is_toggled or _spelled(values[0]) == _spelled(values[1])
+    # A default is put in as it is written, such as `0` for a float, but is decoded if it is sent.
+    return any(
+        other is not msgspec.UNSET and _spelled(value) == msgspec.json.encode(other)
+        for value, other in zip(values, reversed(plain), strict=True)
+    )
+
+
+def _spelled(value: Any) -> bytes:
+    return edited(sorted_json(_with_defaults(value), without_unset), ())
 
 
 def _with_defaults(value: Any) -> Any:

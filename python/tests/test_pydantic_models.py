@@ -216,9 +216,9 @@ class Coins(Cash):
 def test_a_generic_model_may_be_made_without_its_parameters():
     shelf = Kit(Shelf).entity(Shelf, "a")
     assert shelf.show(Page(items=[Cash()])).items == [Cash()]
-    assert (
-        shelf.pass_on("Page(items=[Cash()])") == shelf.pass_on("Page[object](items=[Cash()])") == 1
-    )
+    assert shelf.pass_on("Page(items=[Cash()])") == 1
+    with pytest.raises(Aborted, match="would arrive as a"):
+        shelf.pass_on("Page[Card](items=[])")
     with pytest.raises(Aborted, match="no place for `Coins.count`"):
         shelf.pass_on("Page(items=[Coins()])")
 

@@ -5,10 +5,10 @@ import json
 from collections.abc import Sequence
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import pytest
-from pydantic import BaseModel, Field, RootModel
+from pydantic import AfterValidator, BaseModel, Field, RootModel
 
 from cluster import run, up
 from epochwright import Client, Entity, Rejected, Value
@@ -222,3 +222,16 @@ def test_a_whole_float_for_an_int_leaves_the_other_arguments_checked():
         till.sell(Tip(5, "EUR", 10), 4 / 2)
     assert till.sell(Money(5.0, "EUR"), 4 / 2, [{2.0}, 1e22, 1.5e300], 2.0)["count"] == 2
     assert till.sell(Money(5, "EUR"), 2.5)["count"] == 2.5
+
+
+def test_no_form_leaves_out_an_argument_that_only_looks_like_its_default():
+    plain = Reminder()
+
+    class Till(Entity):
+        def tip(self, cents: Annotated[int, AfterValidator(lambda it: it // 100)] = 0) -> None: ...
+
+        def update(self, patch: Reminder = plain) -> None: ...
+
+    till = Remote(Till, "a", lambda call: [*map(json.loads, call.other_forms(None))])
+    assert {} not in till.tip(5000) + till.update(Reminder(text="pay"))
+    assert {} in till.tip(0) and {} in till.update(plain) and {"patch": {}} in till.update()
