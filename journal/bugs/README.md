@@ -183,9 +183,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W138](W138.md) | A pause of a worker made it undo a set-up in part | fixed |
 | [W135](W135.md) | A standby applied a first run that an accepted replay had replaced | fixed |
 | [W140](W140.md) | An upgrade passed although a pending timer then lost or misread its arguments | partly fixed |
-| [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | open |
+| [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | partly fixed |
 | [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | open |
-| [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | open |
+| [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | partly fixed |
 | [B68](B68.md) | A cache that is cleared when full can abort | open |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |

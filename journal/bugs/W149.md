@@ -7,15 +7,25 @@ So it was when a union gained an alternative with the same members, when two mod
 
 **Cause.** The value is encoded again with all that it had, so only the shapes could tell. Python's shape merges a union's alternatives into one node, and records a tag only for msgspec's.
 
-**Fix.** None was built.
+**Fix.** The shape of such a union now also lists its alternatives in order: their names, their members, which of those are required, and their tags and plain types. `model/shape/unions.rs` works out from that which class read a stored value, and refuses the upgrade if another surely would.
+A class may still be renamed, and gain members. The shape's other parts are as they were, and two shapes that differ only in that one lacks the list count as the same. So an unchanged program passes from every release.
 
 | option | |
 |---|---|
-| Describe such a union as Rust's untagged enums are described | That comparison takes the first variant that fits, while Pydantic takes the best one. It also changes what checkpoints record, and would help only from the second upgrade on. |
-| Refuse every change to a model in a union | It would also refuse the changes that the guide allows, such as a new member with a default. |
+| Describe such a union as Rust's untagged enums are described | Not built. That comparison takes the first variant that fits, while Pydantic takes the best one. It also refuses every renaming and reordering. |
+| Refuse every change to a model in a union | Not built. It would also refuse the changes that the guide allows, such as a new member with a default. |
+| Ask the new version's decoder for each value's class | Not built. It is exact for the new side, but the old side still needs a description. |
+| **Refuse where the two descriptions prove a change** | Built. |
 
-**Test.** `test_a_model_in_a_union_is_not_read_as_another` is expected to fail.
+Random pairs of small unions were decoded by Pydantic 2.14, and compared with this rule. It refused none of the 5,520 values that kept their class or had it renamed, and 449 of the 722 that passed to another.
+Those unions were made to overlap, with constraints, validators, flags and `dict`s among their alternatives.
 
-**Cost.** None, since nothing has changed.
+**Test.** `test_a_value_in_a_union_is_not_read_as_another_class`.
 
-**Still open.** Give each model of a union a `Literal` tag, and never pass that to another.
+**Cost.** A checkpoint's cut grows by about 100 bytes for each member of a model in such a union.
+
+**Still open.** A change passes if a constraint, a validator or a conversion between types decides the class, or if an alternative is no plain model or enum. `test_a_constraint_does_not_pass_a_value_to_another_class` is expected to fail.
+Earlier releases recorded no alternatives. In the upgrade from one, only a single class that becomes a union is checked, so leave changes of unions to a later upgrade.
+Give each model of a union a `Literal` tag, and never pass that to another.
+
+The same check saw two related changes pass, which were not looked into: a member that is renamed under `extra="allow"`, and a `str` that becomes `Base64Bytes`.

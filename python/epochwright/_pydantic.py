@@ -22,6 +22,12 @@ outlines: dict[Any, kinds.Type] = {}
 _with_floats: set[type] = set()
 
 
+class Choice(kinds.UnionType):
+    """A union that Pydantic decodes, with the hint of each alternative."""
+
+    hints: tuple[Any, ...]
+
+
 class _StandIn(type):
     """A class that msgspec takes in place of a hint that it would refuse or decode by itself."""
 
@@ -221,7 +227,7 @@ class _Outline:
         parts = [self.of(where, it, in_model) for it in arguments if it is not ...]
         first, last = (parts[0], parts[-1]) if parts else (kinds.AnyType(), kinds.AnyType())
         if cls in _hints.UNIONS:
-            return kinds.UnionType(tuple(parts))
+            return Choice(tuple(parts), arguments)
         if cls is tuple:
             is_fixed = parts and ... not in arguments
             return kinds.TupleType(tuple(parts)) if is_fixed else kinds.VarTupleType(first)

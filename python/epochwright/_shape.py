@@ -11,7 +11,9 @@ import msgspec
 from msgspec import inspect as kinds
 
 from . import _stored
+from ._alternatives import alternative
 from ._hashing import class_of, type_info
+from ._pydantic import Choice
 from ._validators import validators
 
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
@@ -50,6 +52,7 @@ class _Nodes:
     def __init__(self) -> None:
         self.all: list[dict[str, Any]] = []
         self._indexes: dict[object, int] = {}
+        self._hints: list[Any] = []
 
     def index(self, kind: kinds.Type) -> int:
         # One node serves all the plain scalars, and one all the uses of any other.
@@ -63,15 +66,21 @@ class _Nodes:
             self.all.append({})
             if hasattr(kind, "cls"):
                 self.all[-1]["title"] = class_of(kind).__name__
-            self._describe(kind, self.all[-1])
+            self._describe(kind, node := self.all[-1])
+            if sum("title" in it for it in node.get("alternatives", ())) < 2:
+                node.pop("alternatives", None)
         return self._indexes[key]
 
     def _describe(self, kind: kinds.Type, node: dict[str, Any]) -> None:
         if isinstance(kind, kinds.Metadata):
             self._describe(kind.type, node)
         elif isinstance(kind, kinds.UnionType):
-            for alternative in kind.types:
-                self._describe(alternative, node)
+            for at, choice in enumerate(kind.types):
+                if isinstance(kind, Choice):
+                    record = len(node.get("records", ()))
+                    if found := alternative(choice, kind.hints[at], record, self._hints):
+                        node.setdefault("alternatives", []).append(found)
+                self._describe(choice, node)
             if names := sorted(class_of(it).__name__ for it in kind.types if hasattr(it, "cls")):
                 node["type_name"] = " | ".join(names)
             if any(isinstance(it, kinds.IntType) for it in kind.types):

@@ -391,44 +391,50 @@ def test_a_pending_timers_text_does_not_turn_into_other_bytes(tmp_path: Path) ->
         assert "would be misread" in files.upgrade(ringing("bytes"), "--check")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="W141: its samples give equal numbers"
+@pytest.mark.parametrize(
+    "made, first, harmless, harmful",
+    [
+        ("T(code)", STATE, STATE + "; CANCELLED = auto()", SHIFTED),
+        (
+            "T(*divmod(code, 5))",
+            SEAT.format("row", "seat"),
+            SEAT.format("row", "place"),
+            SEAT.format("seat", "row"),
+        ),
+    ],
 )
-def test_an_enum_that_a_conversion_makes_by_number_keeps_its_members(tmp_path: Path) -> None:
-    def converting(enum: str) -> str:
-        return (
-            f"{HEAD}\n{enum}\ndef by_number(code: int) -> T: return T(code)\n"
-            "class Thing(Entity):\n    it: T = field(T.NEW, convert=[by_number])\n"
-            "    def write(self) -> None: pass\n"
-        )
+def test_what_a_conversion_makes_by_number_keeps_its_members(
+    tmp_path: Path, made: str, first: str, harmless: str, harmful: str
+) -> None:
+    def converting(types: str) -> str:
+        conversion = f"\ndef by_number(code: int) -> T: return {made}"
+        return source(types + conversion, "None", "T", False, ", convert=[by_number]")
 
     files = Files(tmp_path)
-    first = (
-        f"{HEAD}\nclass Thing(Entity):\n    it: int = 1\n    def write(self) -> None: self.it = 2\n"
-    )
-    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+    plain = files.make(source("", "2", "int", False))
+    with up(plain, files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").write()
-        if refusal := files.upgrade(converting(STATE)):
+        assert not files.upgrade(converting(first))
+        assert not files.upgrade(converting(harmless), "--check")
+        refusal = files.upgrade(converting(harmful), "--check")
+        assert "a conversion whose results would change their meaning" in refusal
+        declaration = re.findall('__same_types_as__ = "[\\w-]+"', refusal)[0]
+        assert not files.upgrade(converting(harmful) + declaration, "--check")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W141: no sample makes that member")
+def test_a_member_that_no_sample_makes_is_kept_too(tmp_path: Path) -> None:
+    def converting(members: str) -> str:
+        types = f"class T(Enum): {members}\ndef by_number(code: int) -> T: return T(code)"
+        return source(types, "None", "T", False, ", convert=[by_number]")
+
+    files = Files(tmp_path)
+    plain = files.make(source("", "40", "int", False))
+    with up(plain, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        if refusal := files.upgrade(converting("PAID = 40; VOID = 41")):
             pytest.fail(refusal)
-        assert files.upgrade(converting(SHIFTED), "--check")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W149: no shape has a model's union")
-def test_a_model_in_a_union_is_not_read_as_another(tmp_path: Path) -> None:
-    def version(reason: str) -> str:
-        return (
-            f"{HEAD}\nfrom pydantic import BaseModel\nclass Payment(BaseModel): cents: int\n"
-            f"class Refund(BaseModel): cents: int; {reason}\n"
-            "class Line(BaseModel): what: Refund | Payment\n"
-            "class Thing(Entity):\n    lines: list[Line] = []\n"
-            "    def write(self) -> None: self.lines = [Line(what=Payment(cents=500))]\n"
-        )
-
-    files = Files(tmp_path)
-    first = files.make(version("reason: str"))
-    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
-        client.entity("thing", "a").write()
-        assert files.upgrade(version("reason: str = ''"), "--check")
+        assert files.upgrade(converting("VOID = 40; PAID = 41"), "--check")
 
 
 #: With this, an application writes the checkpoints of the builds that recorded no shapes.

@@ -77,6 +77,8 @@ struct StoredField {
     /// All the IDs of its field, by the number of conversions.
     ids: Vec<FieldId>,
     meaning: Meaning,
+    /// Why the conversions that they still need would make something else of them.
+    results: Result<(), String>,
 }
 
 /// The type that reads stored data now, if any, or why none can.
@@ -297,7 +299,7 @@ impl StoredType {
         let mut by_id = BTreeMap::new();
         for old in fields(&old_type.parts) {
             for (conversions, id) in old.ids().enumerate() {
-                let mut meaning = Meaning::Same;
+                let (mut meaning, mut results) = (Meaning::Same, Ok(()));
                 let reader = new_type.clone().and_then(|new_type| {
                     let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
                     let Some(new) = successor("field", old, parts, is_return)? else {
@@ -313,10 +315,16 @@ impl StoredType {
                         application,
                         history,
                     )?;
+                    if !is_return {
+                        let shapes = shapes_of(&old_type.parts, old).iter().zip(old.ids());
+                        let shapes = shapes.map(|(was, id)| [was, application.shape(name, id)]);
+                        let needed = Vec::from_iter(shapes.skip(conversions));
+                        results = meaning::check_results(&needed, application);
+                    }
                     Ok(Some(name.clone()))
                 });
                 let (name, ids) = (old.name.clone(), old.ids().collect());
-                by_id.insert(id, StoredField { name, reader, ids, meaning });
+                by_id.insert(id, StoredField { name, reader, ids, meaning, results });
             }
         }
         let reader = new_type.map(|new| new.map(|new| new.name.clone()));
@@ -368,7 +376,8 @@ impl StoredField {
             format_args!("its field `{}`", self.name),
             Encoded::Stored(value),
             "Give it its old type back, or a conversion from that type",
-        )
+        )?;
+        self.results.as_ref().copied().map_err(|it| format!("its field `{}` {it}", self.name))
     }
 }
 

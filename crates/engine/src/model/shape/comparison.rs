@@ -29,7 +29,12 @@ impl Shape {
         }
         let shapes =
             Shapes { old: self, new, trust, is_arguments, was_inferred, is_observed: false };
-        shapes.check(&stored.parse()?, Some(0), Some(0))
+        let stored = stored.parse()?;
+        shapes.check(&stored, Some(0), Some(0))?;
+        if self.has_alternatives() || new.has_alternatives() {
+            self.check_classes(new, &stored)?;
+        }
+        Ok(())
     }
 
     /// The same for one part of a value, which these two nodes read.
@@ -496,7 +501,7 @@ impl Node {
     }
 
     /// Fails if `stored` is a member of this enum, and another one of the `new` enum.
-    fn check_member(&self, new: &Self, stored: &Value) -> Result<(), String> {
+    pub(super) fn check_member(&self, new: &Self, stored: &Value) -> Result<(), String> {
         let bits = stored.as_u64().filter(|_| self.is_flag).unwrap_or(0);
         let is_in = |value: &serde_json::Value| {
             is_described(stored, value)
@@ -536,7 +541,7 @@ impl Node {
 }
 
 impl Form {
-    fn takes(&self, value: &Value) -> bool {
+    pub(super) fn takes(&self, value: &Value) -> bool {
         let is_within =
             |it: f64| self.min.is_none_or(|min| it >= min) && self.max.is_none_or(|max| it <= max);
         let is_of_kind = match (&self.kind[..], value) {

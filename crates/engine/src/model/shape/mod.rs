@@ -15,6 +15,8 @@ mod former;
 mod inferred;
 pub mod nodes;
 mod readings;
+mod results;
+mod unions;
 mod unrecorded;
 
 use std::borrow::Cow;
@@ -169,7 +171,7 @@ impl Shape {
         }
         let without_names = |node: &Node| {
             let mut parts = serde_json::json!(node);
-            for part in ["names", "tags", "readings", "validators"] {
+            for part in ["names", "tags", "readings", "validators", "alternatives"] {
                 parts[part] = Default::default();
             }
             parts

@@ -31,6 +31,9 @@ pub struct Node {
     pub has_all_tags: bool,
     /// Their types.
     pub variants: Vec<usize>,
+    /// The classes of a union among which Pydantic chooses, in their order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub alternatives: Vec<Alternative>,
     /// The values that it takes, if an untagged enum depends on that. Without any it takes all.
     pub forms: Vec<Form>,
     /// For an integer of 128 bits, which is stored as 16 bytes.
@@ -83,6 +86,39 @@ pub struct Tag {
     pub names: Vec<String>,
     /// The member that holds the name. Without one, the name is the whole value, or a map's key.
     pub key: Option<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Alternative {
+    /// It is empty unless this is a record or an enum.
+    pub title: String,
+    /// Its place among the node's records.
+    pub record: Option<usize>,
+    /// Those of an enum's members.
+    pub values: Vec<serde_json::Value>,
+    pub members: Vec<Slot>,
+    pub keeps_other_members: bool,
+    /// It may refuse a value that fits its members.
+    pub has_checks: bool,
+    /// It may take any value.
+    pub is_opaque: bool,
+    /// Even so, it takes no map.
+    pub refuses_maps: bool,
+}
+
+/// A member of an [`Alternative`].
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Slot {
+    pub name: String,
+    /// Within one shape, members with the same number take the same values.
+    pub hint: usize,
+    pub is_required: bool,
+    /// Values that fit it exactly.
+    pub forms: Vec<Form>,
+    /// If there are any, it takes no other values without changing them.
+    pub limits: Vec<Form>,
 }
 
 /// Some values of one of JSON's types, or of `any`.

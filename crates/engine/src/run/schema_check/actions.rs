@@ -129,7 +129,7 @@ impl Meaning {
     /// For a value that the old version has yet to send, and that therefore cannot be checked.
     fn keeps_every_value(&self) -> bool {
         match self {
-            Self::Same => true,
+            Self::Same | Self::Classes { .. } => true,
             Self::Compared { old, new, other_version, .. } => {
                 old.is_kept_by(new) && (other_version.is_none() || !old.has_opaque_parts())
             }

@@ -10,6 +10,11 @@ use crate::{Application, SchemaHistory, Shape};
 /// How to tell that a value means to the new type what it meant to the old one.
 pub(super) enum Meaning {
     Same,
+    /// The shapes differ only in what decides among the classes of a union.
+    Classes {
+        old: Shape,
+        new: Shape,
+    },
     Compared {
         old: Shape,
         new: Shape,
@@ -31,6 +36,30 @@ pub(super) enum Meaning {
     },
 }
 
+/// Fails if an unedited conversion would make something else. It takes the old and the new shape of each
+/// of a field's types, from the one that the first conversion reads.
+pub(super) fn check_results(
+    shapes: &[[&str; 2]],
+    application: &dyn Application,
+) -> Result<(), String> {
+    for pair in shapes.windows(2).filter(|it| it[1][0] != it[1][1]) {
+        let on_purpose = format!("meaning-{:016x}", xxh3_64(pair.concat().concat().as_bytes()));
+        if application.same_types_as().contains(&on_purpose) {
+            continue;
+        }
+        let [[old, new], [was, is]] = [pair[0], pair[1]].map(|it| it.map(Shape::parse));
+        Shape::check_results([&old?, &new?], [&was?, &is?]).map_err(|problem| {
+            format!(
+                "needs a conversion whose results would change their meaning ({problem}). Keep the \
+                 type that it makes, and make the change in a further conversion. Or, if you mean to \
+                 change them, declare that with `.same_types_as(\"{on_purpose}\")` in Rust, or \
+                 `__same_types_as__ = \"{on_purpose}\"` in Python"
+            )
+        })?;
+    }
+    Ok(())
+}
+
 impl Meaning {
     pub(super) fn new(
         was: Option<&str>,
@@ -47,6 +76,10 @@ impl Meaning {
                 let is_vouched_for = pair.iter().any(|it| application.same_types_as().contains(it));
                 if was == is && !old.has_opaque_parts() || is_vouched_for {
                     return Ok(Self::Same);
+                }
+                if old.is_same_but_for_alternatives(&new) && !old.has_opaque_parts() {
+                    let are_known = old.has_alternatives() && new.has_alternatives();
+                    return Ok(if are_known { Self::Classes { old, new } } else { Self::Same });
                 }
                 let is_return = history.has_run(application);
                 let is_other = !is_return && !history.has_same_types(application);
@@ -75,6 +108,9 @@ impl Meaning {
     ) -> Result<(), String> {
         match self {
             Self::Same => Ok(()),
+            Self::Classes { old, new } => old
+                .check_classes(new, &value.parse()?)
+                .map_err(|problem| format!("{what} would be misread ({problem}). {remedy}")),
             Self::Compared { old, new, former, trust, on_purpose, other_version, pair } => {
                 let changed = |problem, remedy| {
                     format!(

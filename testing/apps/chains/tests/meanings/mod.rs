@@ -103,6 +103,18 @@ fn the_result_of_a_conversion_may_grow_but_not_exchange_its_parts() {
 }
 
 #[test]
+fn an_enum_that_a_conversion_makes_by_number_keeps_its_variants() {
+    macro_rules! making {
+        ($enum:ty) => {
+            converting!(|it: u8| -> Vec<$enum> { vec![(it % 2).into()] })
+        };
+    }
+    let mut cluster = Cluster::new(version!(Purse() { it: u8 }), "1");
+    cluster.upgrade(making!(Stage)).refuse(making!(ShiftedStage), "would be read as `Held`");
+    cluster.upgrade(making!(LongerStage)).change_on_purpose(|| making!(ShiftedStage));
+}
+
+#[test]
 fn a_conversion_keeps_its_keys_nulls_lengths_and_kinds() {
     use serde_json::{Value, json};
     let mut cluster = Cluster::new(version!(Purse() { it: u32 }), "5");
