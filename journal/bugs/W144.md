@@ -10,6 +10,6 @@
 
 **Test.** `test_a_number_for_a_models_decimal_keeps_its_digits_or_is_refused` in `python/tests/test_pydantic_models.py` failed before the fix.
 
-**Cost.** A gateway walks the arguments if their types have such a `Decimal` and their JSON has 16 digits in a row. No number that Python or JavaScript writes is rejected.
+**Cost.** A gateway walks the arguments if their types have such a `Decimal` and their JSON [has such a number](B76.md). No number that Python or JavaScript writes is rejected.
 
-**Limits.** A member that may also be a `float` takes the number as one.
+**Limits.** A member that may also be a `float` takes the number as one. It is [missed under a member's second name](W155.md).

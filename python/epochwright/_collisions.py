@@ -107,12 +107,13 @@ def huge_decimal_finder(hint: Any) -> Callable[[bytes], str | None]:
 
     def find(whole: bytes) -> str | None:
         waiting = [(whole, every[:1])] if risky else []
+        may_round = roundable and _has_rounded_number(whole)
         while waiting:
             json, candidates = waiting.pop()
             choices = {id(k): k for it in candidates for k in _choices(it)}
             found = [kind for key, kind in choices.items() if key in risky]
             if not found or not (
-                _MAY_BE_HUGE.search(json) or (roundable and _MAY_BE_ROUNDED.search(json))
+                _MAY_BE_HUGE.search(json) or (may_round and _MAY_BE_ROUNDED.search(json))
             ):
                 continue
             parts: list[Any] = []
@@ -142,6 +143,17 @@ def _is_huge(json: bytes) -> bool:
         places = exponent if isinstance(exponent, int) else 0
         return max(len(digits) + max(places, 0), -places) > MAX_DIGITS
     return False
+
+
+def _has_rounded_number(json: bytes) -> bool:
+    """This look skips strings, and takes far less time than the walk."""
+    numbers: list[str] = []
+    if _MAY_BE_ROUNDED.search(json):
+        try:
+            msgspec.json.Decoder(float_hook=numbers.append).decode(json)
+        except (msgspec.DecodeError, RecursionError):
+            return True
+    return any(repr(float(it)) != it and _is_rounded(it.encode()) for it in numbers)
 
 
 def _is_rounded(json: bytes) -> bool:

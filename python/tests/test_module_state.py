@@ -320,12 +320,18 @@ def test_a_large_tables_change_is_not_seen_if_there_was_no_time_to_look(tmp_path
             # By chance the rows may be compared just between the two functions.
             marks=pytest.mark.xfail(raises=AssertionError, reason="W147: a list counts no writes"),
         ),
+        pytest.param(
+            "QUEUES[7]['size']",
+            "QUEUES[7].update(size=7)",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="W156: its stamp is not trusted"),
+        ),
     ],
 )
 def test_nor_if_its_reader_misses_a_key_or_puts_the_row_back(
     tmp_path: Path, row: str, then: str
 ) -> None:
     more = "PRICES = [0] * 400_000\nSHOPS = [types.SimpleNamespace(value=7) for _ in range(300)]"
+    more += "\nQUEUES = [OrderedDict(size=7) for _ in range(300)]"
     busy = "[Script('a').run('', '0') for _ in range(1000)]"
     change, read = f"{row} = 0", f"({row}, {then})[0]"
     with scripts(tmp_path, more) as run:

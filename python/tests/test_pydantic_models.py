@@ -15,6 +15,8 @@ from pydantic.alias_generators import to_camel
 
 from cluster import run, up
 from epochwright import Aborted, Client, Entity, Rejected
+from epochwright._collisions import huge_decimal_finder
+from epochwright._declared import Declared
 from epochwright.testing import Kit
 
 
@@ -253,3 +255,21 @@ def test_a_number_for_a_models_decimal_keeps_its_digits_or_is_refused(tmp_path: 
             assert "send it as a string" in send(f'{{"it": {{"amounts": [1, {number}]}}}}')
         members = f'"amounts": [{", ".join(exact)}, "{long}"], "rate": {long}'
         assert send(f'{{"it": {{{members}}}, "fee": {long}}}') == [*exact, long, long]
+
+
+class Payout(BaseModel, alias_generator=to_camel, populate_by_name=True):
+    net_amounts: list[Decimal]
+    rate: float = 0
+
+
+def test_long_strings_and_plain_floats_are_not_walked_for_that(monkeypatch):
+    find = huge_decimal_finder(Declared("payout", Payout).hint)
+    assert find(b'{"netAmounts": [98765432109876.54]}')
+    monkeypatch.setattr("epochwright._collisions._types_at", None)
+    assert not find(b'{"netAmounts": ["98765432109876.54"], "rate": 0.30000000000000004}')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W155: only one name is looked for")
+def test_such_a_number_is_found_under_a_members_second_name():
+    find = huge_decimal_finder(Declared("payout", Payout).hint)
+    assert find(b'{"net_amounts": [98765432109876.54]}')
