@@ -6,8 +6,8 @@
 
 **Cause.** A purge waits until the replaced objects have left the listing, and believed any listing.
 
-**Fix.** It believes only one that has the manifests by which it judges, as clean-up does, and with the same code. Otherwise it asks again at the next checkpoint.
+**Fix.** It believes only one that has the checkpoint by which it judges, or a later one. Otherwise it asks again. The first fix wanted that very checkpoint, which caused [H110](H110.md).
 
 **Test.** `a_purge_does_not_take_the_old_objects_for_deleted` failed before the fix.
 
-**Cost.** A purge takes one more checkpoint whenever clean-up overtakes its listing.
+**Cost.** A purge waits for as long as its listings come from such an endpoint.

@@ -28,7 +28,7 @@ use futures::{StreamExt, stream};
 
 use crate::manifest::Manifest;
 use crate::name::{ObjectName, Origin};
-use crate::{Error, Listed, Snapshots};
+use crate::{Error, Snapshots};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cleaned {
@@ -83,16 +83,6 @@ impl Snapshots {
         Ok(Kept { view: oldest.view.number, epoch: oldest.epoch, sources, manifests, named })
     }
 
-    /// Lists the store, and fails unless the listing has these objects.
-    pub(crate) async fn list_with(&self, objects: &[String]) -> Result<Vec<Listed>, Error> {
-        let listed = self.store.list().await?;
-        let names = BTreeSet::from_iter(listed.iter().map(|it| &it.name));
-        match objects.iter().find(|it| !names.contains(it)) {
-            Some(object) => Err(Error::Missing { object: object.clone() }),
-            None => Ok(listed),
-        }
-    }
-
     pub async fn clean_all_but(&self, oldest: &Kept) -> Result<Cleaned, Error> {
         let Kept { manifests, named, .. } = oldest;
         let too_old = |name: ObjectName| match name.origin {
@@ -103,7 +93,11 @@ impl Snapshots {
             }),
         };
 
-        let listed = self.list_with(&oldest.sources).await?;
+        let listed = self.store.list().await?;
+        let names = BTreeSet::from_iter(listed.iter().map(|it| &it.name));
+        if let Some(object) = oldest.sources.iter().find(|it| !names.contains(it)) {
+            return Err(Error::Missing { object: object.clone() });
+        }
         let (mut dead, kept): (Vec<_>, Vec<_>) = listed.into_iter().partition(|o| {
             ObjectName::of_listed(&o.name)
                 .is_some_and(|name| too_old(name) && !named.contains(&name))

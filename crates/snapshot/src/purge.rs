@@ -20,7 +20,7 @@ use std::sync::Arc;
 use epochwright_cluster::Checkpoint;
 use epochwright_engine::Epoch;
 
-use crate::name::{ObjectName, original_of};
+use crate::name::{ObjectName, Origin, original_of};
 use crate::{Check, Error, Snapshots, Writer};
 
 impl Writer {
@@ -75,9 +75,17 @@ impl Snapshots {
         let manifests = self.all_manifests(checkpoint).await?;
         let used = manifests.values().flat_map(|manifest| manifest.objects.keys());
         let used = BTreeSet::from_iter(used.map(ObjectName::to_string));
-        let sources = manifests.keys().map(|it| ObjectName::of(checkpoint, *it).to_string());
-        let names = self.list_with(&Vec::from_iter(sources)).await?.into_iter().map(|it| it.name);
+        let names = Vec::from_iter(self.store.list().await?.into_iter().map(|object| object.name));
+        // Clean-up removes a checkpoint only for a later one, so a listing that has neither is wrong.
+        let is_recent = |name: ObjectName| match name.origin {
+            Origin::Checkpoint { epoch } => epoch >= checkpoint.epoch,
+            Origin::Compaction { .. } => false,
+        };
+        if !names.iter().filter_map(|it| ObjectName::of_listed(it)).any(is_recent) {
+            return Err(Error::unavailable("its listing lacks the newest checkpoint"));
+        }
         Ok(names
+            .into_iter()
             .filter(|name| {
                 ObjectName::of_listed(name).is_some() && !used.contains(original_of(name))
             })

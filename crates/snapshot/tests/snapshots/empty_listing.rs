@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_snapshot::backup::Backups;
-use epochwright_snapshot::{Error, InlineSpawner, Listed, ObjectStore, Part, Snapshots};
+use epochwright_snapshot::{
+    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Snapshots,
+};
 use futures::executor::block_on;
 
 use crate::backup::{Place, cluster_with};
@@ -92,4 +94,46 @@ fn a_purge_does_not_take_the_old_objects_for_deleted() {
             assert_eq!(unused, all, "{denied:?}");
         }
     }
+}
+
+/// Its listings come from a later time than its reads.
+struct ListedLater {
+    read: MemoryStore,
+    listed: Arc<dyn ObjectStore>,
+}
+
+#[async_trait]
+impl ObjectStore for ListedLater {
+    async fn put(&self, _: &str, _: Bytes) -> Result<(), Error> {
+        unreachable!("a purge's command only looks")
+    }
+
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        self.read.get(name, part).await
+    }
+
+    async fn list(&self) -> Result<Vec<Listed>, Error> {
+        self.listed.list().await
+    }
+
+    async fn delete(&self, _: &str) -> Result<(), Error> {
+        unreachable!("a purge's command only looks")
+    }
+}
+
+#[test]
+fn a_purge_believes_a_listing_that_clean_up_has_overtaken() {
+    let (mut cluster, read) = (cluster_with(3, 0), MemoryStore::default());
+    cluster.checkpoint();
+    let checkpoint = cluster.announced.last().unwrap().clone();
+    for Listed { name, bytes, .. } in block_on(cluster.store.list()).unwrap() {
+        let contents = block_on(cluster.store.get(&name, Part::Last(bytes))).unwrap();
+        block_on(read.put(&name, contents)).unwrap();
+    }
+    cluster.checkpoint();
+    block_on(cluster.snapshots.clean(cluster.announced.last().unwrap())).unwrap();
+    assert!(block_on(cluster.snapshots.unused_objects(&checkpoint)).is_err(), "it is still there");
+    let store = Arc::new(ListedLater { read, listed: cluster.store.clone() });
+    let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), MIRRORED);
+    block_on(snapshots.unused_objects(&checkpoint)).unwrap();
 }
