@@ -314,6 +314,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H107](H107.md) | `upgrade` waits without end if a large value is lost | fixed |
 | [H108](H108.md) | One lost object stops every later import under a name | open |
 | [H109](H109.md) | A replica that crashed while it truncated its journal waited for both others | fixed |
+| [H110](H110.md) | `purge` never ended if its listing took 8 s | fixed |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
 | [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | open |
 
@@ -498,6 +499,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U16](U16.md) | Some of Larkspur's tests assumed that no running worker leaves the view | fixed |
 | [U17](U17.md) | Two of Larkspur's tests could be disturbed from outside | fixed |
 | [U18](U18.md) | Two tests of long calls failed if evictions left one worker | fixed |
+| [U19](U19.md) | A test of stored data relied on an upgrade that had given up | fixed |
 
 ## What the fixes cost
 
