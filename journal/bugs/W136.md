@@ -20,3 +20,7 @@ With the old notes no fix was sound, since the second run saw the same whether i
 **Test.** `test_nor_does_one_that_is_renumbered_while_another_run_has_yet_to_send_it` in `python/tests/test_import.py` holds both runs' rows in proxies. `another_run_cannot_commit_a_row_under_the_id_that_it_had` adds a malformed row and an old note. Both failed before the fix.
 
 **Cost.** 16 more bytes of notes for each row with an ID. The `import` of commit 34ad6f78 cannot read these notes, and stops. If it is still running when this one starts under its name, it lists its unsent rows as refused, and this one runs them.
+A row that a gateway has rejected, and that is then fixed, also runs under its next number. A lookup of its first ID shows the call that used that up.
+
+**Attacked.** A review ran 90 random histories of imports at once, with pauses, kills and renumbering, and no row ran twice. The same test finds such rows without the fix.
+By reading, a withdrawn ID that already has the greatest length is refused under its next number.
