@@ -183,6 +183,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W138](W138.md) | A pause of a worker made it undo a set-up in part | fixed |
 | [W135](W135.md) | A standby applied a first run that an accepted replay had replaced | fixed |
 | [W140](W140.md) | An upgrade passed although a pending timer then lost or misread its arguments | partly fixed |
+| [W154](W154.md) | A pending timer loses a model's extra members in an upgrade | open |
 | [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | partly fixed |
 | [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | open |
 | [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | partly fixed |
@@ -403,6 +404,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B67](B67.md) | A flattened `HashMap` with a fixed hasher is taken for an ordered map | open |
 | [B69](B69.md) | One of two equal imports halted for a row that never ran | fixed |
 | [B73](B73.md) | The audit did not log lost replies after it had stopped the cluster | fixed |
+| [B75](B75.md) | A sound upgrade is refused if a pending timer's dict becomes a model that reads all of it | open |
 | [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | fixed |
 | [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | partly fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |

@@ -382,6 +382,27 @@ def test_a_pending_timer_loses_no_part_that_its_new_type_passes_over(tmp_path: P
         assert not files.upgrade(version(both, both + "; tip: int = 0"), "--check")
 
 
+MODEL = "from pydantic import BaseModel\nclass M(BaseModel, extra={!r}): net: int"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B75: no shape has a model's extras")
+def test_a_pending_timers_dict_may_become_a_model_that_keeps_all_of_it(tmp_path: Path) -> None:
+    files = Files(tmp_path)
+    first = files.make(ringing("dict[str, int]", "{'net': 500, 'tax': 95}"))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").arm()
+        assert not files.upgrade(ringing("M", declarations=MODEL.format("allow")), "--check")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W154: no shape has a model's extras")
+def test_a_pending_timer_loses_no_extra_member_of_a_model(tmp_path: Path) -> None:
+    files = Files(tmp_path)
+    first = files.make(ringing("M", "M(net=500, tax=95)", MODEL.format("allow")))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").arm()
+        assert files.upgrade(ringing("M", declarations=MODEL.format("ignore")), "--check")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W140: no shape marks bytes")
 def test_a_pending_timers_text_does_not_turn_into_other_bytes(tmp_path: Path) -> None:
     files = Files(tmp_path)
