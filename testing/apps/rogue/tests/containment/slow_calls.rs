@@ -23,11 +23,12 @@ fn walk_apart(rig: &Rig, vice: &str) -> Value {
         let logs = String::from_iter((0..3).map(|n| rig.log(&format!("worker-{n}"))));
         logs.matches(" workers=1 ").count()
     };
-    let mut ids = (0..).map(|n| format!("{vice}-{n}"));
+    let mut ids = (0..3).map(|n| format!("{vice}-{n}"));
     eventually("a walk over several workers", || {
         let before = lone_views();
         eventually("workers", || rig.client.status()?["workers"].get(1).map(drop));
-        let reply = rig.client.insist(&[walk(&ids.next()?, vice)]).remove(0);
+        let id = ids.next().expect("three walks in a row have left a worker alone");
+        let reply = rig.client.insist(&[walk(&id, vice)]).remove(0);
         (reply["outcome"] != "committed" || lone_views() == before).then_some(reply)
     })
 }
