@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io, thread};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -39,6 +40,8 @@ struct Shared {
     tail: Mutex<Tail>,
     synced: watch::Receiver<Confirmed>,
     jobs: mpsc::UnboundedSender<Job>,
+    /// Tells the writer of a purge before it comes to that job.
+    purged_end: Arc<AtomicU64>,
     /// Bounds the bytes that wait for the disk.
     room: Arc<Semaphore>,
     witness: Arc<Mutex<Witness>>,
@@ -94,7 +97,7 @@ impl Journal {
         let is_whole = witness.confirms((vote, last));
         let witness = Arc::new(Mutex::new(witness));
         let (jobs, queue) = mpsc::unbounded_channel();
-        let promises = (vote, last);
+        let (promises, purged_end) = ((vote, last), Arc::<AtomicU64>::default());
         let writer = JournalWriter {
             segment_bytes: Room::measure(&folder).segment_bytes(),
             folder,
@@ -102,6 +105,7 @@ impl Journal {
             promises,
             witness: witness.clone(),
             health: health.clone(),
+            purged_end: purged_end.clone(),
             fill: 1.0,
         };
         thread::Builder::new().name("log-journal".into()).spawn(|| writer.work(queue))?;
@@ -120,6 +124,7 @@ impl Journal {
                 tail,
                 synced,
                 jobs,
+                purged_end,
                 room,
                 witness,
                 health,
@@ -405,6 +410,7 @@ impl RaftLogStorage<Types> for Journal {
         while let Some(old) = tail.recent.pop_front_if(|entry| entry.log_id.index <= last.index) {
             tail.recent_bytes -= weight_of(&old);
         }
+        self.0.purged_end.fetch_max(last.index + 1, Ordering::SeqCst);
         // Raft need not wait, since a restart purges all that the saved summary covers.
         drop(self.change(Change::PurgeThrough(last)));
         Ok(())

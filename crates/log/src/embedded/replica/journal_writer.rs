@@ -6,6 +6,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use bytes::Bytes;
@@ -42,6 +43,8 @@ pub(super) struct JournalWriter {
     pub(super) promises: Promises,
     pub(super) witness: Arc<Mutex<Witness>>,
     pub(super) health: Arc<Health>,
+    /// The index after the last purge, which may still be in the queue.
+    pub(super) purged_end: Arc<AtomicU64>,
     pub(super) segment_bytes: u64,
     /// The share of a full segment at which this one ends. It is random, so that the replicas
     /// seldom start a segment at the same time, and the other two hide the pause.
@@ -91,7 +94,7 @@ impl JournalWriter {
         };
         for entries in entries.chunk_by(share_a_write) {
             if is_erasure(&entries[0]) || self.is_segment_full() {
-                self.persist(|writer| writer.files.roll())?;
+                self.extend(StreamFiles::roll)?;
                 self.segment_bytes = Room::measure(&self.folder).segment_bytes();
                 self.fill = rand::random_range(0.7..1.0);
             }
@@ -99,11 +102,23 @@ impl JournalWriter {
             let records = Vec::from_iter(entries.iter().map(encode));
             let is_empty = self.files.confirmed().bounds().is_empty();
             let keep_from = if is_empty { first } else { 0 };
-            self.persist(|writer| writer.files.copy_in(keep_from, first, &records))?;
+            self.extend(|files| files.copy_in(keep_from, first, &records))?;
             self.promises.1 = entries.last().map(|entry| entry.log_id);
         }
         self.witness.lock().note(self.promises);
         Some(())
+    }
+
+    /// Persists a step of an append. If it fails, it may need the space of a purge that waits behind it, so
+    /// that purge goes first. No truncation is overtaken, since Raft awaits each before it goes on.
+    fn extend(&mut self, write: impl Fn(&mut StreamFiles) -> io::Result<()>) -> Option<()> {
+        self.persist(|Self { files, purged_end, .. }| {
+            write(files).inspect_err(|_| {
+                let first = purged_end.load(Ordering::SeqCst).min(files.confirmed().bounds().end);
+                // The purge is made again in its turn, and reports its failure then.
+                files.trim(first).ok();
+            })
+        })
     }
 
     fn is_segment_full(&self) -> bool {
@@ -176,6 +191,7 @@ fn a_crash_just_after_a_truncation_leaves_a_note_that_the_disk_bears_out() {
         promises: (None, None),
         witness: Arc::new(Mutex::new(witness())),
         health: Arc::default(),
+        purged_end: Arc::default(),
         segment_bytes: 1 << 20,
         fill: 1.0,
     };

@@ -1,0 +1,24 @@
+# H111: a full disk kept the segments that it had already emptied
+
+**Found** when `a_journal_with_more_events_than_there_is_room_to_copy_is_freed` failed in 1 of 47 runs. With many copies at once it failed in 24 of 149.
+
+**Seen.** Nothing committed any more. In each of the 12 failures that we examined, two or three replicas had logged that they could not write to the disk.
+Three that we looked at closely had 63 of 64 MiB in use on those replicas, of which 10 MiB were the journal's oldest segment, whose events had already been copied.
+
+**Cause.** Cuts that are never refused arrived while a replica copied events out of its journal, and together they filled the disk. [K28](K28.md) expects that to pass, since the copied segment is then deleted.
+But a purge is a job of the journal's writer, and waited in its queue behind those appends. The writer repeats an append until it succeeds, so the append waited for the purge's space, and the purge for the append.
+
+**Fix.** When a step of an append fails, the writer first trims its files as far as Raft has purged, but not beyond their end. The purge itself still runs in its turn.
+The saved summary covers those entries, so a restart would drop them too. No truncation is overtaken, since Raft awaits each. Nothing changes while writes succeed.
+
+**Test.** `a_purge_frees_its_segments_while_an_earlier_append_cannot_be_written` fails without the fix. The first test is unchanged. Side by side, it failed in 12 of 32 runs without the fix, and in none of 221 with it.
+It passed 247 more runs, 131 of them with replicas paused for up to 1.2 s, which mostly changed the leader. In 213 of those 468 runs a disk was full for a moment.
+
+**Cost.** None while the disk takes writes.
+
+**Limits.** As in K28, records that are never refused can fill a disk on which no segment has been emptied yet.
+
+**Suspicions.** Both come from reading, and no run showed them.
+
+- Raft also awaits the write of a vote. If one queues behind the failing append before Raft has purged the emptied segment, that purge is never asked for. A restart of that replica should free the segment.
+- A cut whose append has timed out may still be stored, so each repeat takes its space again.
