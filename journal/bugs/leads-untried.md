@@ -4,6 +4,15 @@ The last independent checks and reviews saw or suspected these. None is confirme
 
 | lead | from |
 |---|---|
+| Just after an older copy of a topic is put back, its keeper might trim new events before the loss is recorded. | reading |
+| With Pydantic's `extra="allow"`, a renamed member read as its default after an upgrade. | one run |
+| A client's `1.5e300` arrived under `Any` as another integer. In Rust, an untagged `Float(2.0)` might arrive as `Int(2)`. | one run; reading |
+| An export by another version might print its own defaults without an error, and going back skips the check of former shapes. | reading |
+| After a restored cluster has backed up, its original's follower might add one more backup. | reading |
+| A replica of the log that is killed at its start, between deleting its note and writing it again, should wait as in [H109](H109.md). | reading |
+| With listings of 15 s, a purge had not ended after a minute. | two runs |
+| One long `float` beside 20,000 long decimals brought back the `retry` of [B76](B76.md). | one run |
+| A subclass that was passed through `self` aborted if its base had `extra="forbid"`. A discriminator that is a plain enum's member could not be stored. | one run each |
 | With serde_json's `preserve_order`, a `Value` that a client sends might arrive sorted. | reading |
 | [H97](H97.md) might remain if clients want only one follower. | reading |
 | A feeder waited behind a message whose validator never ends, for the 9 s that it was watched. It also checks each rejected message again, which took about 12 s for 1,380. | one run |
