@@ -10,4 +10,4 @@
 
 **Test.** `test_a_generic_model_may_be_made_without_its_parameters` in `python/tests/test_pydantic_models.py` failed before the fix.
 
-**Cost.** A `Page[object]` is refused for a `Page[Item]`.
+**Cost.** It also refused parameters that do not disagree, which [B78](B78.md) ended. A `Page[int]` is still refused for a `Page[float]`.

@@ -25,6 +25,7 @@ from msgspec import inspect as kinds
 from . import _hints, _pydantic
 from ._collisions import hint_of
 from ._constraints import check_part
+from ._generics import may_arrive_as, unparametrized
 from ._hashing import class_of
 from ._json import Changed, to_json
 from ._stored import attributes, is_identical
@@ -91,11 +92,11 @@ def _compare(part: _Part, takes_json: bool) -> Iterable[_Part]:
         # A gateway writes a whole number so.
         return ()
     cls = getattr(type(sent), "_stands_for", type(sent))
-    if cls is _unparametrized(type(read)):
-        cls = type(read)
     types = [*_alternatives(part.types)]
     adopted = [it.cls for it in types if isinstance(it, kinds.CustomType)]
     types = [it for it in types if not isinstance(it, kinds.CustomType | kinds.NoneType)]
+    if cls is not type(read) and may_arrive_as(cls, type(read)) and cls not in map(_class, types):
+        cls = type(read)
     if _is_record(cls):
         part = _Part(sent, read, types, any(map(_pydantic.has_outer_validator, adopted)))
     else:
@@ -162,11 +163,6 @@ def _alternatives(types: Iterable[kinds.Type]) -> Iterator[kinds.Type]:
 
 def _class(kind: kinds.Type) -> type | None:
     return _CLASSES.get(type(kind)) or (class_of(kind) if hasattr(kind, "cls") else None)
-
-
-def _unparametrized(cls: type) -> type:
-    """Pydantic makes `Page[Item]` a class of its own. A plain `Page` may arrive as that."""
-    return getattr(cls, "__pydantic_generic_metadata__", {}).get("origin") or cls
 
 
 def _is_record(cls: type) -> bool:
@@ -267,7 +263,7 @@ def _members(part: _Part, takes_json: bool) -> Iterator[_Part]:
     sent, read = (
         _shown(it) | ({} if takes_json else attributes(it)) for it in (part.sent, part.read)
     )
-    if type(part.sent) not in (type(part.read), _unparametrized(type(part.read))):
+    if unparametrized(type(part.sent)) is not unparametrized(type(part.read)):
         sent = {name: it for name, it in sent.items() if name in read}
     for name in sorted(sent.keys() ^ read.keys()):
         raise Changed(f"`{type(part.sent).__name__}.{name}` would not arrive as it is")

@@ -6,7 +6,7 @@ import urllib.request
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
-from typing import Annotated, Generic, Literal, TypeVar
+from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import pytest
 from openapi_spec_validator import validate
@@ -223,6 +223,55 @@ def test_a_generic_model_may_be_made_without_its_parameters():
         shelf.pass_on("Page[Card](items=[])")
     with pytest.raises(Aborted, match="no place for `Coins.count`"):
         shelf.pass_on("Page(items=[Coins()])")
+
+
+U = TypeVar("U")
+
+
+class Price(BaseModel, Generic[T]):
+    cents: int = 5
+
+
+@pytest.mark.parametrize(
+    ("made", "declared", "arrives"),
+    [
+        (Price[int], Price, True),
+        (Price[int], Price[Any], True),
+        (Price[int], Price[int | None], True),
+        (Price[U], Price[Cash], True),
+        (Price[object], Price[Cash], True),
+        (Price[list[U]], Price[list[Cash]], True),
+        (Price[Page[U]], Price[Page[Cash] | None], True),
+        (Price[Card], Price[Cash], False),
+        (Price[Card], Price[Cash | None], False),
+        (Price[Card], Price[Cash] | Price[Card], False),
+        (Price[Card], Price[Any] | Price[Card], False),
+        (Price[list[Card]], Price[list[Cash]], False),
+        (Price[Page[Card]], Price[Page[Cash]], False),
+        (Price[Literal["EUR"]], Price[Literal["USD"]], False),
+    ],
+)
+def test_a_generic_model_arrives_unless_its_parameters_disagree(made, declared, arrives):
+    class Till(Entity):
+        def take(self, price: declared) -> int:
+            return price.cents
+
+        def give(self) -> declared:
+            return made()
+
+        def pass_on(self) -> int:
+            return Till("b").take(made())
+
+        def fetch(self) -> int:
+            return Till("b").give().cents
+
+    till = Kit(Till, compare_processes=False).entity(Till, "a")
+    for call in till.pass_on, till.fetch:
+        if arrives:
+            assert call() == 5
+        else:
+            with pytest.raises(Aborted, match="would arrive as a"):
+                call()
 
 
 AMOUNTS = """
