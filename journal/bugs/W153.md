@@ -10,4 +10,4 @@
 
 **Test.** `test_no_form_leaves_out_an_argument_that_only_looks_like_its_default` in `python/tests/test_repeats.py` failed before the fix.
 
-**Cost.** None.
+**Cost.** Some true repeats got `id_reused` again, until the fix for [W157](W157.md).

@@ -90,8 +90,29 @@ def _is_same_argument(values: list[Any], plain: list[Any]) -> bool:
         return not is_toggled or _spelled(values[0]) == _spelled(values[1])
     # A default is put in as it is written, such as `0` for a float, but is decoded if it is sent.
     return any(
-        other is not msgspec.UNSET and _spelled(value) == msgspec.json.encode(other)
-        for value, other in zip(values, reversed(plain), strict=True)
+        _spells_out(other, own, msgspec.json.decode(_spelled(value)))
+        for value, own, other in zip(values, plain, reversed(plain), strict=True)
+        if other is not msgspec.UNSET
+    )
+
+
+def _spells_out(full: Any, short: Any, read: Any) -> bool:
+    """Whether `full` is `short` with the parts that it leaves out, as they are once it is `read`.
+
+    All three are decoded JSON. A part that both have may be read as another, as `3` is as `3.0`.
+    """
+    json = msgspec.json.encode
+    if any(it is not msgspec.UNSET and json(it) == json(full) for it in (short, read)):
+        return True
+    if all(isinstance(it, list) for it in (full, short, read)):
+        full, short, read = (dict(enumerate(it)) for it in (full, short, read))
+    return (
+        all(isinstance(it, dict) for it in (full, short, read))
+        and [key for key in full if key in short] == [*short]
+        and all(
+            _spells_out(part, short.get(key, msgspec.UNSET), read.get(key, msgspec.UNSET))
+            for key, part in full.items()
+        )
     )
 
 

@@ -235,3 +235,21 @@ def test_no_form_leaves_out_an_argument_that_only_looks_like_its_default():
     till = Remote(Till, "a", lambda call: [*map(json.loads, call.other_forms(None))])
     assert {} not in till.tip(5000) + till.update(Reminder(text="pay"))
     assert {} in till.tip(0) and {} in till.update(plain) and {"patch": {}} in till.update()
+
+
+@pytest.mark.parametrize("hint", [float, Decimal])
+def test_a_repeat_may_have_an_int_for_another_number_beside_a_new_member(hint):
+    class Line(Value):
+        price: hint
+        discount: hint = 0
+
+    class Row(NamedTuple):
+        price: hint
+        discount: hint = 0
+
+    class Till(Entity):
+        def take(self, it: dict[str, list[Line]] | Row) -> None: ...
+
+    assert {"a": [{"price": 3}, {"price": 4}]} in forms(Till, {"a": [Line(3), Line(4)]})
+    assert {"a": [{"price": 3}, {"price": 4}]} not in forms(Till, {"a": [Line(3), Line(4, 1)]})
+    assert [3] in forms(Till, Row(3)) and [3] not in forms(Till, Row(3, 1))
