@@ -93,3 +93,23 @@ Commit 75740450 ran in the same way, and every run passed its check. Each `all-b
 The median call in Rust takes 14 to 17% longer, and its peak is unchanged. Python's peak is 19% lower, and its median is 28% higher, though within fb3f8a36's range.
 The host was busy during each commit's second run, and during 75740450's first. Python's peak and the store's size are as they were at a4121090. They only look better because fb3f8a36 did worse on this machine.
 Later repairs of Python's second run ([W126](W126.md) to [W130](W130.md)) were not timed.
+
+## With those repairs
+
+Commit cd822ff4 ran in the same way, and every run passed its check.
+
+| cluster and load | figure | fb3f8a36 | cd822ff4 |
+|---|---|---|---|
+| the Rust sale | p50, ms | 8.6, 9.4, 9.1 | 11.1, 10.2, 10.2 |
+| | p99, ms | 19.1, 20.5, 19.4 | 21.7, 20.7, 20.3 |
+| | the store just afterwards, MiB | 716, 696, 695 | 1,259, 1,291, 1,254 |
+| Rust's `all-buy` | thousand commits a second | 642, 690, 720 | 670, 680, 693 |
+| the sale on three log replicas and Ceph | p50, ms | 10.5, 10.7, 10.5 | 12.3, 12.3, 11.9 |
+| | p99, ms | 22.4, 23.6, 21.8 | 26.8, 26.7, 26.6 |
+| the Python sale | p50, ms | 11.3, 11.1, 10.7 | 15.5, 15.3, 15.6 |
+| | p99, ms | 16.0, 16.4, 15.7 | 23.3, 22.9, 23.2 |
+| Python's `all-buy` | thousand commits a second | 283, 269, 296 | 209, 211, 219 |
+| | p99, ms | 193, 509, 184 | 749, 191, 463 |
+
+The median call in Rust takes 12% longer, and 17% on Ceph. Rust's peak is within fb3f8a36's range. Python's median is 39% higher, and its peak is 25% lower. The store is 81% larger.
+The new code's figures are about those of 75740450, and fb3f8a36 did better on this machine. The CPUs waited for their host for 7.8, 5.8 and 2.1 s under fb3f8a36, and for 13.8, 7.8 and 8.5 s under cd822ff4.
