@@ -23,7 +23,9 @@ _PLAIN_SETTINGS = frozenset(
 )
 
 
-def alternative(kind: kinds.Type, hint: Any, record: int, seen: list[Any]) -> dict[str, Any]:
+def alternative(
+    kind: kinds.Type, hint: Any, record: int, seen: list[Any], is_picked: bool
+) -> dict[str, Any]:
     """If it is a record, it has this place among the union's. `seen` numbers the members' hints.
 
     It is empty for `None`, and for an inner union, whose own alternatives are listed in its place.
@@ -38,7 +40,7 @@ def alternative(kind: kinds.Type, hint: Any, record: int, seen: list[Any]) -> di
         return {"is_opaque": True, "refuses_maps": is_plain}
     cls = class_of(kind)
     described: dict[str, Any] = {"title": cls.__name__}
-    is_plain = inner is cls and not notes and not _has_own_schema(cls)
+    is_plain = inner is cls and not (notes or is_picked or _has_own_schema(cls))
     if isinstance(kind, kinds.EnumType):
         values = [it.value for it in cls]
         is_open = any("_missing_" in vars(it) for it in cls.__mro__ if it is not enum.Enum)

@@ -78,7 +78,8 @@ class _Nodes:
             for at, choice in enumerate(kind.types):
                 if isinstance(kind, Choice):
                     record = len(node.get("records", ()))
-                    if found := alternative(choice, kind.hints[at], record, self._hints):
+                    hint = kind.hints[at]
+                    if found := alternative(choice, hint, record, self._hints, kind.is_picked):
                         node.setdefault("alternatives", []).append(found)
                 self._describe(choice, node)
             if names := sorted(class_of(it).__name__ for it in kind.types if hasattr(it, "cls")):

@@ -95,6 +95,72 @@ def test_a_value_in_a_union_is_not_read_as_another_class(tmp_path: Path) -> None
                 assert f"a stored `B{at}` would be read as `A{at}`" in refusal, harmful
 
 
+PICKED = """
+from typing import Annotated
+from pydantic import BaseModel, BeforeValidator, field_validator, model_validator
+from epochwright import Entity
+
+class A(BaseModel): cents: int
+class B(BaseModel): cents: int
+
+class ByField(BaseModel):
+    what: {union}
+    @field_validator("what", mode="before")
+    @classmethod
+    def pick(cls, it): return B.model_validate(it)
+
+class ByModel(BaseModel):
+    what: list[{union}]
+    @model_validator(mode="before")
+    @classmethod
+    def pick(cls, it): return {{"what": [*map(B.model_validate, it["what"])]}}
+
+class ByNote(BaseModel):
+    what: list[Annotated[{union}, BeforeValidator(lambda it: B.model_validate(it))]]
+
+class Unpicked(BaseModel):
+    what: {unpicked}
+    note: str = ""
+    @field_validator("note", mode="before")
+    @classmethod
+    def keep(cls, it): return it
+
+class Thing(Entity):
+    lines: tuple[ByField, ByModel, ByNote, Unpicked] | None = None
+    def write(self) -> None:
+        b = B(cents=5)
+        self.lines = ByField(what=b), ByModel(what=[b]), ByNote(what=[b]), Unpicked(what=b)
+"""
+
+
+def test_a_union_may_change_if_a_validator_around_it_picks_the_class(tmp_path: Path) -> None:
+    files = Files(tmp_path)
+    first = files.make(PICKED.format(union="B | A", unpicked="B | A"))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert not files.upgrade(PICKED.format(union="A | B", unpicked="B | A"), "--check")
+        refusal = files.upgrade(PICKED.format(union="A | B", unpicked="A | B"), "--check")
+        assert "a stored `B` would be read as `A`" in refusal
+
+
+def test_a_stored_none_is_of_no_class(tmp_path: Path) -> None:
+    def version(a: str, b: str) -> str:
+        return (
+            f"{HEAD}from pydantic import model_validator\n"
+            "keep = model_validator(mode='before')(classmethod(lambda cls, it: it))\n"
+            + models("A | B | None", A=CENTS + a, B=NEEDED + b)
+            + "class Line(BaseModel): what: T\n"
+            "class Thing(Entity):\n    lines: list[Line] = []\n"
+            "    def write(self) -> None: self.lines = [Line(what=None)]\n"
+        )
+
+    files = Files(tmp_path)
+    first = files.make(version("; check = keep", ""))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert not files.upgrade(version("", "; check = keep"), "--check")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W149: no shape has constraints")
 def test_a_constraint_does_not_pass_a_value_to_another_class(tmp_path: Path) -> None:
     def version(least: int) -> str:

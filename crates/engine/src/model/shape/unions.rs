@@ -78,6 +78,9 @@ impl Node {
     }
 
     fn check_class(&self, new: &Self, stored: &Value) -> Result<(), String> {
+        if stored.is_nil() {
+            return Ok(());
+        }
         let was = match self.alternatives.is_empty() {
             true => self.only_class(),
             false => best(&self.candidates(stored), stored).map(|it| &it.title[..]),
