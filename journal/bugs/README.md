@@ -431,6 +431,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B78](B78.md) | A generic model was refused although its parameters did not disagree | fixed |
 | [W157](W157.md) | A true repeat got `id_reused` if it had an `int` for a `float` beside a new member | fixed |
 | [B77](B77.md) | A sound upgrade was refused if a validator around a union picks its class | fixed |
+| [W158](W158.md) | More upgrades pass that change a union's class or a conversion's member | open |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
 | [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |

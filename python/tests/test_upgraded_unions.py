@@ -171,3 +171,15 @@ def test_a_constraint_does_not_pass_a_value_to_another_class(tmp_path: Path) -> 
     with up(files.make(version(9)), files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing0", "a").write()
         assert files.upgrade(version(0), "--check")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W158: no `float` fits exactly")
+def test_a_value_does_not_pass_to_a_class_whose_member_is_optional(tmp_path: Path) -> None:
+    def version(union: str) -> str:
+        types = models(union, A="cents: float | None = None", B="cents: float")
+        return application([types, *FIRST[1:]])
+
+    files = Files(tmp_path)
+    with up(files.make(version("B")), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing0", "a").write()
+        assert files.upgrade(version("A | B"), "--check")

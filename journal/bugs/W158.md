@@ -1,0 +1,15 @@
+# W158: more upgrades pass that change a union's class or a conversion's member
+
+**Found** by a review of the fixes for [W149](W149.md) and [W141](W141.md), on real processes. It was there before them.
+
+**Seen.** A `Pay(amount=1.5)` was stored, and `Pay` became `Ref | Pay`, where `Ref` has `amount: float | None = None`. The upgrade passed, and the value was then a `Ref`. So it was with a `list[int]` or a nested model, but not with an `int`.
+Two changes to a conversion's result passed too. In one, a model of a union lost the member that told it from another. In the other, an enum was reordered that shares a member's name with another enum of its union.
+
+**Cause.** One alternative surely beats another only if each member has the same hint in both, or fits exactly. Only a `bool`, an `int`, a `str`, `None` and a `Literal` are known to fit exactly.
+`check_results` does not call `check_classes`, and `check_names` passes over a name that two enums of a union share.
+
+**Fix.** None was tried. The shape could record that `X | None` takes all that `X` takes, and `check_results` could check classes. Each would refuse more upgrades, so it must first be compared with Pydantic's choices, as W149's rule was.
+
+**Test.** `test_a_value_does_not_pass_to_a_class_whose_member_is_optional` in `python/tests/test_upgraded_unions.py` is expected to fail. The two cases of conversions have no test.
+
+**Still open.** All of it. Give each model of a union a `Literal` tag, add a new class at the union's end, and let a conversion name the enum's members that it makes.
