@@ -18,7 +18,10 @@ It passed 247 more runs, 131 of them with replicas paused for up to 1.2 s, which
 
 **Limits.** As in K28, records that are never refused can fill a disk on which no segment has been emptied yet.
 
-**Suspicions.** Both come from reading, and no run showed them.
+**Attacked.** A review filled three replicas' disks, with kills and power cuts just as the journal was trimmed out of turn. No acknowledged record was lost.
 
-- Raft also awaits the write of a vote. If one queues behind the failing append before Raft has purged the emptied segment, that purge is never asked for. A restart of that replica should free the segment.
-- A cut whose append has timed out may still be stored, so each repeat takes its space again.
+**Still open.** Raft also awaits the write of a vote. If one queues behind the failing append before Raft has purged the emptied segment, that purge is never asked for, and failing disks themselves cause elections.
+That review showed it on real processes, with a slow save of the summary. Nothing committed until the replicas were restarted, which freed the segment. No fix was built.
+`an_append_that_cannot_be_written_does_not_keep_raft_from_asking_for_a_purge` is expected to fail.
+
+**Suspicion.** By reading, a cut whose append has timed out may still be stored, so each repeat takes its space again.

@@ -45,4 +45,6 @@ Each ran once on a release build, with eight cores to itself. The machine's othe
 
 K64 and K67's cut of a zone were not run.
 
+On cd822ff4, a lone log was killed while its disk refused writes, at a load average of about 200. Nothing committed within 60 s of the disk's return, and no node had logged an error. That was one run, whose logs were not kept. The next one passed.
+
 **Still open.** K61 to K65, and K67. None has a test that is expected to fail, since we have seen them only on starved machines, and not at will.

@@ -90,3 +90,20 @@ async fn a_purge_frees_its_segments_while_an_earlier_append_cannot_be_written() 
     let found = journal.read_older(vec![2..3, 3..4, 4..5]).await.unwrap();
     assert!(found.iter().map(|entry| entry.log_id).eq([2, 3, 4].map(id)), "{found:?}");
 }
+
+/// A known issue: see journal/bugs/H111.md.
+#[tokio::test]
+#[should_panic = "Raft waits for the vote"]
+async fn an_append_that_cannot_be_written_does_not_keep_raft_from_asking_for_a_purge() {
+    let vote = Vote::new(1, 0);
+    let erasure =
+        |index| Entry::new(LogId::new(vote.leader_id, index), EntryPayload::Normal(Command::Erase));
+    let dir = tempdir().unwrap();
+    let archive = open(dir.path());
+    let mut journal = archive.journal.clone();
+    journal.blocking_append([0, 1, 2].map(erasure)).await.unwrap();
+    fs::create_dir(Segment::path(&archive.store.folder.file("journal"), 3)).unwrap();
+    journal.append([erasure(3)], IOFlushed::noop()).await.unwrap();
+    let saving = timeout(Duration::from_secs(3), journal.save_vote(&vote));
+    saving.await.expect("Raft waits for the vote").unwrap();
+}
