@@ -16,11 +16,11 @@ const MUTANTS: &[Mutant] = &[
             ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
             ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
             (
-                "cluster/src/worker/epoch/running.rs",
+                "cluster/src/worker/epoch/running/finish.rs",
                 "let outcome = Unconfirmed::new(",
                 "let mut report = report;
                  if status.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
-                     cx.effects.push_back(Effect::Reply(super::confirm::Replies(std::mem::take(&mut report.replies), epoch)));
+                     cx.effects.push_back(Effect::Reply(crate::worker::epoch::confirm::Replies(std::mem::take(&mut report.replies), epoch)));
                  }
                  let outcome = Unconfirmed::new(",
             ),
@@ -52,7 +52,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a worker that begins an epoch late accepts its old time",
-        edits: &[("cluster/src/worker/epoch/running.rs", "is_late: self.membership.is_late(cx.now),", "is_late: self.membership.is_late(cx.now) && false,")],
+        edits: &[("cluster/src/worker/epoch/running/start.rs", "is_late: self.membership.is_late(cx.now),", "is_late: self.membership.is_late(cx.now) && false,")],
     },
     Mutant {
         bug: "a deferred call outlives its ID",

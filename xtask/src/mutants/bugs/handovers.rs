@@ -32,11 +32,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the members go on taking calls in a handover",
-        edits: &[("cluster/src/worker/epoch/running.rs", "self.is_handing_over = status.hands_over;", "")],
+        edits: &[("cluster/src/worker/epoch/running/finish.rs", "self.is_handing_over = status.hands_over;", "")],
     },
     Mutant {
         bug: "old workers go on draining after a failed handover",
-        edits: &[("cluster/src/worker/epoch/running.rs", "self.is_handing_over = status.hands_over;", "if status.hands_over { parts.carryover.draining_until = Duration::MAX; }")],
+        edits: &[("cluster/src/worker/epoch/running/finish.rs", "self.is_handing_over = status.hands_over;", "if status.hands_over { parts.carryover.draining_until = Duration::MAX; }")],
     },
     Mutant {
         bug: "a view may have workers of two versions",

@@ -13,9 +13,9 @@ const MUTANTS: &[Mutant] = &[
             ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
             ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
             (
-                "cluster/src/worker/epoch/running.rs",
+                "cluster/src/worker/epoch/running/finish.rs",
                 "let outcome = Unconfirmed::new(",
-                "cx.effects.push_back(Effect::Reply(super::confirm::Replies(report.replies.clone(), epoch)));
+                "cx.effects.push_back(Effect::Reply(crate::worker::epoch::confirm::Replies(report.replies.clone(), epoch)));
                  let outcome = Unconfirmed::new(",
             ),
         ],
