@@ -1,7 +1,7 @@
 # Bugs
 
 Independent checks found these bugs in commits 3d6868b, cd38d0cb and fb3f8a36, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
-A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, and the README then lists what is left as a [known issue](../../README.md#known-issues). A paragraph **Limits** says where a fix ends without breaking a promise.
+A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, and what is left is then listed as a [known issue](../../docs/known-issues.md). A paragraph **Limits** says where a fix ends without breaking a promise.
 
 [What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own. Leads are listed by area: [clients](leads-clients.md), [cluster](leads-cluster.md), [engine](leads-engine.md), [log](leads-log.md), [python](leads-python.md), [snapshots](leads-snapshots.md). [Some](leads-untried.md) are untried.
 

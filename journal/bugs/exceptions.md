@@ -4,7 +4,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 
 - **Removed** by a fix.
 - **Unavoidable**: no system could keep the promise in that case, for the reason given. These are arguments, and not test results.
-- **Known issue**: the promise stands, and [the README](../../README.md#known-issues) lists the shortfall. If no bug is named, no fix has been tried and no test shows it.
+- **Known issue**: the promise stands, and [the README](../../docs/known-issues.md) lists the shortfall. If no bug is named, no fix has been tried and no test shows it.
 - **Not yet examined.**
 
 ## Durability and damage

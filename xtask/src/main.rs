@@ -59,7 +59,7 @@ enum Task {
     Chart(chart::Chart),
     /// Check what an application gets with no features: its lints, rustdoc and dependencies
     Product,
-    /// Check the links in all documents, and that the README lists every open bug
+    /// Check the links in all documents, and that the known issues list every open bug
     Links,
     /// Install the Python package into .venv, and run only its checks
     Python {
