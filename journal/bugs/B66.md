@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** A cast still aborts if its bits come from a collection that was filled later, from a loop's value, or from a name such as `hashes`, which may as well be a count. The changelog's step is to mask it.
-No list of forms can be complete, and each longer one has let amounts wrap ([W104](W104.md), [W113](W113.md)). `a_random_number_may_be_cut_off_after_it_was_in_a_collection` is expected to fail.
+**Since then** the macro [follows no bits at all](../casts.md), because no list of forms could be complete. `truncate` drops bits wherever they come from, as `a_random_number_may_be_cut_off_after_it_was_in_a_collection` checks.

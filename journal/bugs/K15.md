@@ -12,7 +12,7 @@ Some casts drop bits on purpose. So an operand is left alone if it is made of bi
 
 A review found that any name with `finish` in it counted as a hash's, and that a closure over random numbers did not count. Names must now match whole, and closures and loops are followed.
 
-The rule has since become [stricter](W104.md).
+The rule then became [stricter](W104.md), and now [has no exemptions](../casts.md).
 
 | option | |
 |---|---|
@@ -24,7 +24,7 @@ The rule has since become [stricter](W104.md).
 
 **Cost.** One comparison for each such cast, which was not measured. A program that drops bits of another operand on purpose must mask them first.
 
-**Still open.** A macro sees only its own block. So a cast in a helper outside it still wraps, and so does a crate whose checks you turn off by name. `a_cast_in_a_helper_aborts_too` is expected to fail.
+**Still open.** A macro sees only its own block. So a cast in a helper outside it still wraps, and so does a crate whose checks you turn off by name. `a_cast_in_a_helper_aborts_too` is expected to fail. New projects have clippy refuse such a cast.
 
 We tried both ways to let a macro see more, with Rust 1.95. An attribute on a whole crate and one on `mod helpers;` are each refused as unstable, and the second is given only those two words.
 An attribute for each helper would protect only those who know of the problem. Nor can the built program be checked, since a cast between integers of one width leaves no instruction.

@@ -185,7 +185,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W140](W140.md) | An upgrade passed although a pending timer then lost or misread its arguments | partly fixed |
 | [W154](W154.md) | A pending timer loses a model's extra members in an upgrade | open |
 | [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | partly fixed |
-| [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | open |
+| [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | fixed |
 | [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | partly fixed |
 | [B68](B68.md) | A cache that is cleared when full can abort | open |
 | [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
@@ -401,14 +401,14 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B61](B61.md) | `as _` on a borrow did not compile in a `#[functions]` block | fixed |
 | [B62](B62.md) | Casts of bits that the changelog exempts aborted | fixed |
 | [B65](B65.md) | `as _` on a variable that holds a `&mut` did not compile | fixed |
-| [B66](B66.md) | More casts of hashes and random numbers aborted | partly fixed |
+| [B66](B66.md) | More casts of hashes and random numbers aborted | fixed |
 | [B67](B67.md) | A flattened `HashMap` with a fixed hasher is taken for an ordered map | open |
 | [B69](B69.md) | One of two equal imports halted for a row that never ran | fixed |
 | [B73](B73.md) | The audit did not log lost replies after it had stopped the cluster | fixed |
 | [B75](B75.md) | A sound upgrade is refused if a pending timer's dict becomes a model that reads all of it | open |
 | [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | fixed |
-| [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | partly fixed |
-| [W113](W113.md) | Three casts of a plain amount were not checked | partly fixed |
+| [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | fixed |
+| [W113](W113.md) | Three casts of a plain amount were not checked | fixed |
 | [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
 | [W134](W134.md) | A clock that jumps just after `confirm-time` is believed | open |
 | [W117](W117.md) | `import` ran a renumbered row twice if its ID was also its key | fixed |

@@ -28,5 +28,4 @@ The scripts of the review and of W104 pass on real processes.
 
 **Cost.** A negative number must be masked in `hash ^ mix(n as u64)`, and in a loop that takes its bytes.
 
-**Still open.** A positive amount that is too large for its new type still wraps if another path gives the same operand bits. `a_large_amount_that_may_have_been_random_aborts_too` is expected to fail.
-The macro also misses that a variable with bits gets an amount from a method of its own, such as `clone_from`, and takes an assignment behind `&&` for certain.
+**Since then** [every cast is checked](../casts.md), which ended the rest: a large positive amount that another path would have made of bits. The test is `a_large_amount_that_may_have_been_random_aborts_too`.

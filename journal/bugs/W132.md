@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** A constant is not checked, nor an operand that is a constant on one path and bits on the other. We did not build a check. A call in its place would stop `&[LIMIT as u8]` from being `'static`, and `u64::MAX as u32` is meant to drop bits.
-`a_negative_constant_aborts_too` is expected to fail.
+**Since then** [every cast is checked](../casts.md), also that of a constant. The test is `a_negative_constant_aborts_too`.

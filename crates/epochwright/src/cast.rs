@@ -1,4 +1,4 @@
-//! The check that `#[functions]` puts around `as`.
+//! The check that `#[functions]` puts around `as`, and the way to drop bits on purpose.
 
 use std::any::type_name;
 
@@ -20,8 +20,8 @@ pub fn compared<T>(given: Option<(bool, u128)>, result: T) -> T {
         && !Frame::replays_earlier_release()
     {
         panic!(
-            "{}{size} does not fit in `{}`. To drop bits on purpose, mask them first, as in \
-             `(n & 0xff) as u8`",
+            "{0}{size} does not fit in `{1}`. To drop bits on purpose, write \
+             `epochwright::truncate::<{1}>(n)`",
             if is_negative { "-" } else { "" },
             type_name::<T>()
         );
@@ -29,15 +29,41 @@ pub fn compared<T>(given: Option<(bool, u128)>, result: T) -> T {
     result
 }
 
-/// For an operand that may be a random number or a hash, whose high bits may be dropped.
+/// Keeps the lowest bits of an integer, as `as` does in plain Rust. In a [`#[functions]`](crate::functions) block,
+/// `as` aborts instead if the number does not fit.
+///
+/// ```
+/// assert_eq!(epochwright::truncate::<u8>(0x1234), 0x34);
+/// assert_eq!(epochwright::truncate::<u64>(-1), u64::MAX);
+/// ```
 #[inline]
-#[track_caller]
-pub fn checked_if_negative<S, T>(operand: S, cast: impl FnOnce(S) -> T) -> T {
-    match whole(&operand) {
-        Some((true, _)) => checked_cast(operand, cast),
-        _ => cast(operand),
-    }
+pub fn truncate<T: Bits>(number: impl Bits) -> T {
+    T::from_bits(number.to_bits())
 }
+
+/// One of Rust's integer types.
+pub trait Bits {
+    fn to_bits(self) -> u128;
+    fn from_bits(bits: u128) -> Self;
+}
+
+macro_rules! bits {
+    ($($type:ty)+) => {$(
+        impl Bits for $type {
+            #[inline]
+            fn to_bits(self) -> u128 {
+                self as u128
+            }
+
+            #[inline]
+            fn from_bits(bits: u128) -> Self {
+                bits as Self
+            }
+        }
+    )+};
+}
+
+bits!(i8 i16 i32 i64 i128 isize u8 u16 u32 u64 u128 usize);
 
 /// Whether an integer is negative, and its absolute value. It goes by the type's name, because `Any` takes no borrow,
 /// and `as _` may coerce one.
@@ -55,5 +81,5 @@ pub fn whole<T>(value: &T) -> Option<(bool, u128)> {
         };
     }
     let signed = find!(i128: i8 i16 i32 i64 i128 isize).map(|it| (it < 0, it.unsigned_abs()));
-    signed.or_else(|| find!(u128: u8 u16 u32 u64 u128 usize).map(|it| (false, it)))
+    signed.or_else(|| find!(u128: u8 u16 u32 u64 u128 usize char).map(|it| (false, it)))
 }

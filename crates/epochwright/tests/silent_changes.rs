@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use epochwright::testing::{Kit, Value, json};
-use epochwright::{Opaque, Result, abort, application, entity, functions, value};
+use epochwright::{Opaque, Result, abort, application, entity, functions, truncate, value};
 use epochwright_engine::{Application, FunctionId};
 
 type Cents = u32;
@@ -152,8 +152,8 @@ impl Till {
         }
         let (quota, half) = (1 << 2, 8 >> 1);
         let bonus = self.random().rem_euclid(2) as i64;
-        let mut reused = self.random() as i64;
-        self.seed = reused as u64;
+        let mut reused: i64 = truncate(self.random());
+        self.seed = truncate(reused);
         reused = amount;
         self.total = match way {
             0 => (amount * (1 << 20)) as u64,
@@ -168,7 +168,9 @@ impl Till {
             9 => matches!(way, 9 if amount as u64 > 0).into(),
             10 => paid!([amount].iter().fold(0, |sum, it| sum + *it as u64)),
             11 => {
-                [self.random()].into_iter().for_each(|amount| self.seed = (amount as u8).into());
+                [self.random()]
+                    .into_iter()
+                    .for_each(|amount| self.seed = truncate::<u8>(amount).into());
                 amount as u64
             }
             12 => {
@@ -181,7 +183,7 @@ impl Till {
             _ => amount as u64,
         };
         let amount = self.random();
-        self.seed = (amount as u8).into();
+        self.seed = truncate::<u8>(amount).into();
     }
 
     pub fn add_on_a_path(&mut self, way: u8, amount: i64) {
@@ -191,7 +193,7 @@ impl Till {
             };
         }
         let (mut seats, mut changed) = (BTreeSet::new(), false);
-        let (mut due, mut drawn) = (amount, self.random() as i64);
+        let (mut due, mut drawn) = (amount, (self.random() >> 1) as i64);
         match way {
             0 => self.total = line!("credit" => amount as u64),
             1 => changed |= seats.insert(amount as u64),
@@ -220,7 +222,7 @@ impl Till {
                     if amount != 0 {
                         break;
                     }
-                    drawn = self.random() as i64;
+                    drawn = truncate(self.random());
                 }
                 self.total = drawn as u64;
             }
@@ -296,48 +298,33 @@ impl Till {
         self.balance = balance;
     }
 
-    pub fn fold_up(&mut self, way: u8, number: i64) -> u32 {
-        let (fxhash, hash64) = (unsigned, unsigned);
-        let (hash_value, mixed) = (unsigned(number), number.wrapping_mul(31));
+    pub fn cast_like_bits(&self, way: u8, amount: i64) -> u64 {
+        trait Paid: Into<i64> {
+            fn paid(self) -> u64 {
+                self.into() as u64
+            }
+        }
+        impl Paid for i64 {}
+        struct Due(i64);
+        impl Due {
+            fn cents(&self) -> u64 {
+                self.0 as u64
+            }
+        }
+        type Same<T> = T;
+        let (random_discount, hash) = (|it: i64| it, amount);
         match way {
-            0 => hash_value as u32,
-            1 => fxhash(number) as u32 / 2 + hash64(number) as u32 / 2,
-            2 => {
-                self.balance = mixed;
-                self.balance as u32
-            }
-            3 => {
-                let late;
-                if number % 3 == 0 {
-                    self.total = 0;
-                    late = number ^ 0x55;
-                } else {
-                    late = mixed;
-                }
-                late as u32
-            }
-            4 => {
-                let chosen = match number {
-                    0 => return 0,
-                    1 => unreachable!(),
-                    _ => mixed,
-                };
-                chosen as u32
-            }
-            5 => {
-                let hash_code = number as i32;
-                (hash_code as usize % 16) as u32
-            }
-            6 => {
-                let roll = (number != 0).then(|| self.random() | 1 << 40);
-                if let Some(roll) = roll { roll as u32 } else { 0 }
-            }
-            7 => u128::from(unsigned(number).rotate_left(1)) as u32,
-            8 => mixed.wrapping_mul(1 << 40).unsigned_abs() as u32,
-            _ => match self.random() | 1 << 40 {
-                0 => 1,
-                roll => roll as u32,
-            },
+            0 => random_discount(amount) as u64,
+            1 => hash as u64,
+            2 => (amount >> 1) as u64,
+            3 => amount as u64 & 0xff,
+            4 => 1u64.wrapping_add(amount as u64),
+            5 => *(&BTreeSet::from([amount]) & &BTreeSet::from([amount])).first().unwrap() as u64,
+            6 => amount.paid(),
+            7 => Due(amount).cents(),
+            8 => amount as Same<u64>,
+            9 => amount as <u64 as std::ops::Add>::Output,
+            _ => (if amount < 0 { '€' } else { 'e' } as u8).into(),
         }
     }
 
@@ -366,7 +353,7 @@ impl Till {
     pub fn last_roll(&self) -> u32 {
         let mut rolls = Vec::new();
         rolls.extend([self.random() | 1 << 40]);
-        rolls[0] as u32
+        truncate(rolls[0])
     }
 
     pub fn look_up_price(&self, cents: i64) -> u64 {
@@ -376,20 +363,6 @@ impl Till {
 
     pub fn pay_or_draw(&mut self, cents: Option<u64>) -> u32 {
         cents.unwrap_or(self.random()) as u32
-    }
-
-    pub fn mix(&self, text: String, mut seed: u64, step: i64) -> [u32; 5] {
-        let (mut signed, mut seeded) = (0i32, seed);
-        for byte in text.bytes() {
-            signed = signed.wrapping_mul(31).wrapping_sub(byte.into());
-            seeded = (seeded ^ byte as u64).wrapping_mul(0x0100_0000_01b3);
-        }
-        if seed == 0 {
-            seed = self.random();
-        }
-        let packed = ((step as u64) << 32) | step as u32 as u64;
-        let turned = seed ^ (step as u64).rotate_left(7) ^ u64::from(step as u32);
-        [signed as u32, seeded as u32, seed as u32, packed as u32, turned as u32]
     }
 
     /// Its macros' arguments are rewritten, and must still compile.
@@ -425,44 +398,12 @@ impl Till {
         self.total
     }
 
-    pub fn drop_bits(&mut self, number: u64, tier: Tier) -> Vec<u8> {
-        let (random, mut rest) = (self.random(), number);
-        self.seed = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let _ = (self.random() as usize % 6, random as u8, self.seed as i8, [0; SLOTS as usize]);
-        let _: Vec<_> = (0..4).map(|_| self.random()).map(|it| it as u8).collect();
-        self.total = number;
-        while self.total as u8 > 0 {
-            self.total >>= 8;
-        }
-        let inverse = !number;
-        assert_eq!(inverse as u8, !number as u8);
-        let mut sum = number;
-        sum = !sum;
-        assert_eq!(sum as u8 + 1, (!number + 1) as u8);
-        let _ = *[None][0].get_or_insert_with(|| self.random()) as u8;
-        let step = -(tier as i64);
-        assert_eq!(number.wrapping_add(step as u64), number - 1);
-        let mut bytes = vec![(number >> 8) as u8, (number & 0xff) as u8, -1i8 as u8];
-        while rest > 0 {
-            bytes.push(rest as u8);
-            rest >>= 8;
-        }
+    #[allow(clippy::unnecessary_cast)]
+    pub fn drop_bits(&self, number: u64, tier: Tier) -> Vec<u8> {
+        let _ = (self.random() as usize % 6, [0; SLOTS as usize], 0xff_ffff_ffff as u64);
+        let mut bytes = vec![truncate(number >> 8), (number & 0xff) as u8, truncate(-1i8)];
         bytes.extend([tier as u8, (number > 0) as u8, number as f64 as u8]);
         bytes
-    }
-
-    fn key_hash(&self) -> Result<u64> {
-        Ok(u64::MAX)
-    }
-
-    pub fn draw(&self, seed: Option<u64>) -> Result<[u8; 5]> {
-        let chosen = match seed {
-            Some(seed) => seed + 1,
-            None => self.random(),
-        };
-        let (other, hash) = (if seed.is_some() { 1 } else { self.random() }, unsigned(-1));
-        let first = seed.unwrap_or(self.random()) as u8;
-        Ok([first, chosen as u8, other as u8, self.key_hash()? as u8, hash as u8])
     }
 
     pub fn tell(&self, way: u8) {
@@ -549,16 +490,10 @@ fn bits_on_another_path_do_not_turn_off_the_check_of_a_cast() {
 }
 
 #[test]
-fn a_hash_may_be_built_in_a_loop_and_from_negative_numbers() {
-    let mixed = Kit::new(application!(Till)).entity::<Till>("a").mix("abc".into(), 0, -1).unwrap();
-    assert_eq!((mixed[0].cast_signed(), mixed[3]), (-96354, u32::MAX));
-}
-
-#[test]
-fn negative_bits_and_hashes_of_other_names_may_be_cut_off() {
+fn no_name_or_operator_or_inner_item_turns_off_the_check_of_a_cast() {
     let kit = Kit::new(application!(Till));
-    let aborts = |way: &u8| kit.entity::<Till>("a").fold_up(*way, -5).is_err();
-    assert_eq!(Vec::from_iter((0..10).filter(aborts)), [0u8; 0]);
+    let cast = |way, amount| kit.entity::<Till>("a").cast_like_bits(way, amount).is_ok();
+    assert_eq!(Vec::from_iter((0..11).filter(|way| !cast(*way, 5) || cast(*way, -5))), [0u8; 0]);
 }
 
 #[test]
@@ -568,31 +503,23 @@ fn a_cast_of_a_borrow_or_a_closure_compiles() {
     assert_eq!(kit.entity::<Till>("a").write_twice(), Ok("..".into()));
 }
 
-/// A known issue: see journal/bugs/W132.md.
 #[test]
-#[should_panic = "it committed"]
 fn a_negative_constant_aborts_too() {
     Kit::new(application!(Till)).entity::<Till>("a").refund().expect_err("it committed");
 }
 
-/// A known issue: see journal/bugs/B66.md.
 #[test]
-#[should_panic = "it aborted"]
 fn a_random_number_may_be_cut_off_after_it_was_in_a_collection() {
     Kit::new(application!(Till)).entity::<Till>("a").last_roll().expect("it aborted");
 }
 
-/// A known issue: see journal/bugs/W113.md.
 #[test]
-#[should_panic = "it committed"]
 fn a_large_amount_that_may_have_been_random_aborts_too() {
     let kit = Kit::new(application!(Till));
     kit.entity::<Till>("a").pay_or_draw(Some(1 << 32)).expect_err("it committed");
 }
 
-/// A known issue: see journal/bugs/W142.md.
 #[test]
-#[should_panic = "it committed"]
 fn a_negative_amount_aborts_whatever_its_table_is_called() {
     Kit::new(application!(Till)).entity::<Till>("a").look_up_price(-5).expect_err("it committed");
 }
@@ -605,11 +532,10 @@ fn macros_keep_their_meaning() {
 }
 
 #[test]
-fn a_cast_of_bits_still_drops_some() {
+fn truncate_drops_bits() {
     let kit = Kit::new(application!(Till));
     let bytes = kit.entity::<Till>("a").drop_bits(0x03_0201, Tier::Gold);
-    assert_eq!(bytes, Ok(vec![2, 1, 255, 1, 2, 3, 1, 1, 255]));
-    assert_eq!(kit.entity::<Till>("a").draw(None).unwrap()[3..], [255; 2]);
+    assert_eq!(bytes, Ok(vec![2, 1, 255, 1, 1, 255]));
 }
 
 #[test]

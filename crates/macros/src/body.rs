@@ -29,12 +29,9 @@ pub(crate) const CONTEXT_METHODS: [&str; 3] = ["key", "now", "random"];
 /// method call would prefer them to an own method that takes `&self`.
 const SHADOWED_METHODS: [&str; 1] = ["delete"];
 
-pub(crate) fn rewrite(body: &mut Block, is_const: bool) -> syn::Result<()> {
+pub(crate) fn rewrite(body: &mut Block) -> syn::Result<()> {
     DroppedResults.visit_block_mut(body);
     Events.visit_block_mut(body);
-    if !is_const {
-        crate::casts::check(body);
-    }
     Additions.visit_block_mut(body);
     *body = syn::parse2(rewrite_members(body.to_token_stream()))?;
     Ok(())

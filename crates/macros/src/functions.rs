@@ -20,12 +20,15 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     };
     let mut signatures = Vec::new();
     for item in &mut block.items {
+        if let ImplItem::Fn(method) = item
+            && method.sig.constness.is_none()
+        {
+            body::Interruptible.visit_block_mut(&mut method.block);
+        }
+        crate::casts::check(item)?;
         if let ImplItem::Fn(method) = item {
             let signature = Signature::take(method)?;
-            if method.sig.constness.is_none() {
-                body::Interruptible.visit_block_mut(&mut method.block);
-            }
-            body::rewrite(&mut method.block, method.sig.constness.is_some())?;
+            body::rewrite(&mut method.block)?;
             make_aborts_final(method, signature.as_ref());
             signatures.extend(signature);
         }
@@ -40,6 +43,8 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
             #[allow(unused_imports)]
             use ::epochwright::Entity as _;
 
+            // Its casts are checked.
+            #[allow(clippy::cast_possible_truncation, clippy::cast_possible_wrap, clippy::cast_sign_loss)]
             #block
         };
 
