@@ -18,7 +18,7 @@ With a window of 1 MiB from the tenth second on, and the same run until then, th
 
 **Still open.** A floor under each limit would make these seeds pass. But it would change nothing in a real cluster, and the simulator would no longer reach those limits. So the seeds keep their load and their time, and fail.
 
-**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` is expected to fail. The other seeds have no such test, since any change of timing can decide them. All three passed after the fix for [H95](H95.md), which does nothing about their causes.
+**Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` runs seed 188 at two epochs a second, and is expected to fail. At the seed's own pace, a change of timing had let it pass. The other seeds have no such test, since any change of timing can decide them. All three passed after the fix for [H95](H95.md), which does nothing about their causes.
 The tests of single seeds of `--poison` record every epoch, as they did before.
 
 Seed 620433 of `--handovers` also missed its time, as one of 20,000 at commit 550b51da. It has the third limit, no room to keep values, and bursts of 600 calls whose runs seem to take about 8 ms each.

@@ -21,7 +21,7 @@ The simulator meant its operator to act only after the faults, but `nudge_clocks
 | Void a confirmation if a worker's wall clock has moved against its monotonic clock since the confirmed time | This looks right. But each worker's reading would have to say so, which changes what workers send each other. |
 | In a standstill, let each worker report its wall clock without the jumps of the last 30 s | It changes no message. But an operator usually ends a standstill by setting a clock right, and the reported clock would then be the wrong one. |
 
-**Test.** `a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time` in `testing/sim/tests/seeds.rs` runs the seed, and is expected to fail. A change of the simulator's timing can make the seed miss the case without fixing it.
+**Test.** `a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time` in `testing/sim/src/time.rs` plays the case, and is expected to fail. It first ran the seed, which missed the case once the simulator's timing had changed.
 
 **Cost.** None, since nothing has changed.
 

@@ -5,7 +5,7 @@
 //! their cuts if it is the first member. A [`coordinator`] reads the workers' heartbeats, and
 //! appends the next view.
 //!
-//! Invariant: no result of an epoch is shown or stored before its cut is accepted, and only cuts of
+//! Invariant: no result of an epoch is shown to a client or stored before its cut is accepted, and only cuts of
 //! the newest view are accepted. So a wrong guess about who has failed costs time, but never a
 //! wrong answer.
 //!
@@ -15,6 +15,7 @@ mod control;
 pub mod coordinator;
 mod exchange;
 mod health;
+mod held_replies;
 mod messages;
 pub mod overload;
 pub mod time;
@@ -22,6 +23,7 @@ mod tuning;
 pub mod worker;
 
 pub use control::ControlLog;
+pub use control::attempts::EpochAttempt;
 pub use control::drain::Drain;
 pub use control::encoding::UnreadableRecord;
 pub use control::events::EventProgress;
@@ -45,10 +47,12 @@ pub use health::reports::{
     Cancellation, CrashKind, CrashReport, ListedSuspect, ScreenedBatch, SlowCall, SuspectState,
 };
 pub use health::wait::{CheckpointPart, EngineState, Position, StoreTest, Wait};
+pub use held_replies::HeldReplies;
 pub use messages::feed::{FedOutput, FedParts, Feed, IndexedOutput, Subscription};
 pub use messages::handshake::Handshake;
 pub use messages::preview::{Preview, shard_reader};
 pub use messages::read_batch::ReadBatch;
 pub use messages::timing::{EpochTimes, FunctionSpan, Timing, TimingFrame};
+pub use messages::worker_frame::WorkerFrame;
 pub use messages::worker_stats::{HotEntity, Recovery, StragglerSteps, WorkerStats};
 pub use tuning::{Service, TUNING, Tuning};

@@ -88,8 +88,11 @@ impl Shares {
         if !shares.contains_key(&token) {
             shares.retain(|_, share| Arc::strong_count(&share.0) > 1);
         }
-        let new = || Budget(Arc::new(Count { used: 0.into(), whole: Some(self.all.clone()) }));
-        shares.entry(token).or_insert_with(new).clone()
+        shares.entry(token).or_insert_with(|| self.new_share()).clone()
+    }
+
+    fn new_share(&self) -> Budget {
+        Budget(Arc::new(Count { used: 0.into(), whole: Some(self.all.clone()) }))
     }
 }
 
@@ -160,6 +163,8 @@ pub(crate) struct Backpressure {
     pub(crate) unparsed_lines: Budget,
     /// The memory of replies that clients have not read yet.
     pub(crate) unread_bytes: Shares,
+    /// The share of that for replies which wait for their cuts.
+    pub(crate) held_bytes: Budget,
     pub(crate) throttle: Throttle,
     /// Whether a worker recently reported that its partitions do not fit in its memory.
     pub(crate) out_of_memory: AtomicBool,
@@ -170,13 +175,15 @@ pub(crate) struct Backpressure {
 
 impl Backpressure {
     pub(crate) fn new(now: Instant) -> Self {
+        let unread_bytes = Shares::default();
         Self {
             backlog_calls: Shares::default(),
             backlog_reads: Shares::default(),
             backlog_bytes: Shares::default(),
             arriving_bytes: Shares::default(),
             unparsed_lines: Budget::default(),
-            unread_bytes: Shares::default(),
+            held_bytes: unread_bytes.new_share(),
+            unread_bytes,
             throttle: Throttle::new(now),
             out_of_memory: AtomicBool::new(false),
             has_long_paused: AtomicBool::new(false),

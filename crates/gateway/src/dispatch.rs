@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use epochwright_cluster::{ControlLog, Preview};
-use epochwright_engine::Reply;
 use epochwright_log::{Log, Stream};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
+use crate::held::Held;
 use crate::in_flight::{InFlight, TimedReply};
 use crate::links::LinkEvent;
 use crate::metrics::Metrics;
@@ -21,6 +21,7 @@ use crate::tuning::TUNING;
 
 pub(crate) struct Dispatcher {
     pub(crate) in_flight: InFlight,
+    pub(crate) held: Held,
     pub(crate) log: Arc<dyn Log>,
     pub(crate) previews: Previews,
     pub(crate) submissions: mpsc::Receiver<Submission>,
@@ -31,8 +32,16 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub(crate) async fn run(self) {
-        let Self { mut in_flight, log, previews, mut submissions, mut links, control, metrics } =
-            self;
+        let Self {
+            mut in_flight,
+            mut held,
+            log,
+            previews,
+            mut submissions,
+            mut links,
+            mut control,
+            metrics,
+        } = self;
         let mut appends = FuturesUnordered::new();
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
         let (mut arrivals, mut events) = (Vec::new(), Vec::new());
@@ -71,21 +80,26 @@ impl Dispatcher {
                     metrics.append_seconds.observe(began.elapsed().as_secs_f64());
                     in_flight.appended(shard, outcome.ok(), Instant::now());
                 }
-                () = &mut timer => in_flight.advance(control.borrow().last_cut(), Instant::now()),
+                // Likewise, or a call whose reply is held could be taken for one whose reply was lost.
+                Ok(()) = control.changed() => release(&mut held, &mut control, &mut in_flight),
+                () = &mut timer => {
+                    held.sweep(Instant::now());
+                    in_flight.advance(control.borrow().last_cut(), Instant::now());
+                }
                 // Handle replies before new calls, and all waiting replies together, so that they
                 // share one write.
                 1.. = links.recv_many(&mut events, TUNING.backlog.queued_frames) => {
                     let now = Instant::now();
-                    for event in &events {
+                    for event in events.drain(..) {
                         match event {
+                            LinkEvent::Replies(attempt, frame) => held.hold(attempt, frame, now),
+                            LinkEvent::Confirmed(attempt) => held.confirm(attempt),
+                            LinkEvent::Timing(timing) => in_flight.record_timing(&timing, now),
+                            LinkEvent::OutOfMemory => in_flight.worker_is_out_of_memory(now),
                             LinkEvent::Changed => in_flight.links_changed(now),
-                            LinkEvent::Timing(timing) => in_flight.record_timing(timing, now),
-                            LinkEvent::Replies(..) => {}
                         }
                     }
-                    in_flight.replied(events.iter().flat_map(replies), now);
-                    in_flight.timer.finish(&metrics.stages, Instant::now());
-                    events.clear();
+                    release(&mut held, &mut control, &mut in_flight);
                 }
                 1.. = submissions.recv_many(&mut arrivals, TUNING.backlog.queued_submissions) => {
                     let now = Instant::now();
@@ -96,16 +110,23 @@ impl Dispatcher {
     }
 }
 
-fn replies(event: &LinkEvent) -> impl Iterator<Item = TimedReply<'_>> {
-    let (frame, times): (&[u8], _) = match event {
-        LinkEvent::Replies(frame, times) => (frame, times.as_ref()),
-        _ => (&[], None),
-    };
-    Reply::read_all(frame).filter_map(move |reply| {
-        let reply =
-            reply.inspect_err(|error| tracing::error!(%error, "cannot decode a reply; the worker may run another version"));
-        Some(TimedReply { reply: reply.ok()?, times })
-    })
+/// Forwards the replies whose cuts are accepted.
+fn release(held: &mut Held, control: &mut watch::Receiver<ControlLog>, in_flight: &mut InFlight) {
+    let (now, control) = (Instant::now(), control.borrow_and_update());
+    if let Some(cut) = control.last_cut() {
+        in_flight.timer.cut_read(cut.epoch, now);
+    }
+    let frames = held.release(&control);
+    drop(control);
+    if frames.is_empty() {
+        return;
+    }
+    frames.iter().flat_map(|it| &it.spans).for_each(|spans| in_flight.record_timing(spans, now));
+    let replies = frames.iter().flat_map(|frame| {
+        frame.read().map(|reply| TimedReply { reply, times: frame.times.as_ref() })
+    });
+    in_flight.replied(replies, now);
+    in_flight.timer.finish(&in_flight.metrics.stages, Instant::now());
 }
 
 /// Answers every call with `retry` until the log is connected.

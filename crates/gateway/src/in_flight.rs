@@ -105,7 +105,7 @@ pub(crate) struct InFlight {
     gateway: GatewayId,
     application: Arc<dyn Application>,
     backpressure: Arc<Backpressure>,
-    metrics: Arc<Metrics>,
+    pub(crate) metrics: Arc<Metrics>,
     rates: Rates,
     detector: overload::Detector,
     /// The age of the oldest submission that has not been executed, as of the last sweep.
@@ -249,6 +249,10 @@ impl InFlight {
         self.last_break = now;
     }
 
+    pub(crate) fn worker_is_out_of_memory(&mut self, now: Instant) {
+        self.out_of_memory_until = now + TUNING.backlog.out_of_memory_for;
+    }
+
     pub(crate) fn record_timing(&mut self, timing: &Timing<Instant>, now: Instant) {
         self.timer.record_timing(timing, self.next_number, now);
         if let Timing::Functions { ticket, spans } = timing
@@ -298,9 +302,6 @@ impl InFlight {
         last: &mut Option<(&'a [u8], SharedLine)>,
         now: Instant,
     ) -> bool {
-        if *reply == Reply::OUT_OF_MEMORY {
-            self.out_of_memory_until = now + TUNING.backlog.out_of_memory_for;
-        }
         let (number, index) = split_ticket(reply.ticket, self.next_number);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
         if reply.answer == Answer::SendAgain {
@@ -342,7 +343,7 @@ impl InFlight {
         }
         if !pending.abandoned {
             if let Some(times) = times {
-                self.timer.answered(number, &mut pending.times, times);
+                self.timer.answered(number, &mut pending.times, times, now);
             }
             let answer = reply.answer;
             let large = large_part(answer);

@@ -20,13 +20,14 @@
 //!
 //! - A call is rejected either before it can reach the log, or by a worker. Once a call may be in
 //!   the log, the only answer that the gateway itself gives is `retry`.
+//! - No reply of a worker is passed on before the cut of its epoch is known to be accepted (`held`).
 //! - Every call gets exactly one reply, by its deadline.
 //! - Workers run an ID once, so appending a call again is always safe. The gateway does so whenever
 //!   it is in doubt: after a failed or slow append, for a shard that nobody reads, and for a lost
 //!   reply.
 //! - All memory that is held for clients is charged to a budget.
 //!
-//! The gateway remembers no IDs and no replies, so it has nothing to recover after a crash.
+//! The gateway stores no IDs and no replies, so it has nothing to recover after a crash.
 
 mod backpressure;
 mod caller;
@@ -35,6 +36,7 @@ mod console;
 mod control;
 mod dispatch;
 mod events;
+mod held;
 mod http;
 mod in_flight;
 mod latency;
@@ -77,6 +79,7 @@ pub use openapi::openapi;
 
 use crate::backpressure::Backpressure;
 use crate::dispatch::Dispatcher;
+use crate::held::Held;
 use crate::in_flight::InFlight;
 use crate::metrics::Metrics;
 use crate::tuning::TUNING;
@@ -150,6 +153,7 @@ async fn serve_on(
         metrics: metrics.clone(),
         workers: workers.clone(),
         control: control.clone(),
+        held: Held::new(backpressure.held_bytes.clone()),
     };
     tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
@@ -159,12 +163,14 @@ async fn serve_on(
     let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
     let now = std::time::Instant::now();
     let shards = shards::Shards::new(log.shards(), log.has_one_queue(), gateway.0 as usize, now);
+    let held = Held::new(backpressure.held_bytes.clone());
     let in_flight = InFlight::new(gateway, application, shards, backpressure, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
     let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
     tasks.spawn(links::maintain(workers, gateway, view, report));
-    tasks
-        .spawn(Dispatcher { in_flight, log, previews, submissions, links, control, metrics }.run());
+    tasks.spawn(
+        Dispatcher { in_flight, held, log, previews, submissions, links, control, metrics }.run(),
+    );
 
     // No task ends normally. If one panics, the gateway must stop instead of looking healthy.
     if let Some(Err(failure)) = tasks.join_next().await {

@@ -1,7 +1,7 @@
 //! Keeps a connection to each worker of the newest view, on which that worker's replies arrive.
 //!
-//! Workers send only final replies, so it does not matter which worker a reply comes from, whether
-//! that worker has since been evicted, or which route the reply took. While a worker is
+//! Replies are [held](crate::held) for their cuts, so it does not matter which worker a reply comes
+//! from, whether that worker has since been evicted, or which route the reply took. While a worker is
 //! unreachable, another member relays its replies. Members either reach each other or one of them
 //! is evicted, so a gateway that reaches any member gets the replies of all.
 
@@ -10,16 +10,17 @@ use std::io;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochwright_cluster::{EpochTimes, Handshake, Member, Timing, TimingFrame};
+use epochwright_cluster::{EpochAttempt, EpochTimes, Handshake, Member, Timing, WorkerFrame};
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
-use futures::{SinkExt, TryStreamExt};
+use futures::{FutureExt, SinkExt, TryStreamExt};
 use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
+use crate::held::ReplyFrame;
 use crate::latency::WorkerClock;
 use crate::tuning::TUNING;
 
@@ -27,10 +28,49 @@ use crate::tuning::TUNING;
 const FRAME_BYTES: usize = 64 << 20;
 
 pub(crate) enum LinkEvent {
-    Replies(Bytes, Option<EpochTimes<Instant>>),
+    Replies(EpochAttempt, ReplyFrame),
+    Confirmed(EpochAttempt),
     Timing(Timing<Instant>),
-    /// There is a new view or a new connection, so earlier replies may have been lost.
+    OutOfMemory,
+    /// A view or a connection has changed, so earlier replies may have been lost.
     Changed,
+}
+
+/// Turns the frames of one connection into events.
+#[derive(Default)]
+pub(crate) struct Decoder {
+    clock: WorkerClock,
+    /// These belong to the next frame of replies.
+    times: Option<EpochTimes<Instant>>,
+    spans: Vec<Timing<Instant>>,
+}
+
+impl Decoder {
+    pub(crate) fn take(&mut self, frame: &Bytes) -> io::Result<Option<LinkEvent>> {
+        if frame.is_empty() {
+            return Ok(None);
+        }
+        let (head, replies) = WorkerFrame::decode(frame).map_err(io::Error::other)?;
+        Ok(match head {
+            WorkerFrame::Replies(attempt) => {
+                let (times, spans) = (self.times.take(), std::mem::take(&mut self.spans));
+                Some(LinkEvent::Replies(attempt, ReplyFrame { replies, times, spans }))
+            }
+            WorkerFrame::Confirmed(attempt) => Some(LinkEvent::Confirmed(attempt)),
+            WorkerFrame::OutOfMemory => Some(LinkEvent::OutOfMemory),
+            WorkerFrame::Timing(frame) => match self.clock.convert(frame, Instant::now()) {
+                Some(Timing::Replies(times)) => {
+                    self.times = Some(times);
+                    None
+                }
+                Some(spans @ Timing::Functions { .. }) => {
+                    self.spans.push(spans);
+                    None
+                }
+                timing => timing.map(LinkEvent::Timing),
+            },
+        })
+    }
 }
 
 pub(crate) async fn maintain(
@@ -44,7 +84,10 @@ pub(crate) async fn maintain(
     while view.changed().await.is_ok() {
         let members = view.borrow_and_update().clone();
         let departed = links.extract_if(.., |member, _| !members.contains(member));
-        departed.for_each(|(_, link)| link.abort());
+        for (_, link) in departed {
+            // The replies of the view's last epoch may still be on their way.
+            tasks.spawn(sleep(TUNING.replies.overdue_after_break).map(move |()| link.abort()));
+        }
         while tasks.try_join_next().is_some() {}
         for member in members {
             let link = |member: &Member| {
@@ -156,27 +199,15 @@ pub(crate) async fn dial(
 
 /// Forwards frames until the link fails, and returns the error.
 async fn forward_frames(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> io::Error {
-    let (mut clock, mut times) = (WorkerClock::default(), None);
+    let mut decoder = Decoder::default();
     loop {
         let received = link.read_buffer().len();
         match timeout(TUNING.links.silence_timeout, link.try_next()).await {
-            Ok(Ok(Some(frame))) if frame.is_empty() => {}
-            Ok(Ok(Some(frame))) => {
-                let event = match TimingFrame::decode(&frame) {
-                    None => LinkEvent::Replies(frame.freeze(), times.take()),
-                    Some(frame) => {
-                        match frame.ok().and_then(|it| clock.convert(it, Instant::now())) {
-                            Some(Timing::Replies(of_next_frame)) => {
-                                times = Some(of_next_frame);
-                                continue;
-                            }
-                            Some(timing) => LinkEvent::Timing(timing),
-                            None => continue,
-                        }
-                    }
-                };
-                let _ = events.send(event).await;
-            }
+            Ok(Ok(Some(frame))) => match decoder.take(&frame.freeze()) {
+                Ok(Some(event)) => _ = events.send(event).await,
+                Ok(None) => {}
+                Err(error) => return error,
+            },
             Ok(Ok(None)) => return io::ErrorKind::UnexpectedEof.into(),
             Ok(Err(error)) => return error,
             // Part of a long frame has arrived, so the worker is not silent.

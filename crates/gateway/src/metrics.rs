@@ -154,6 +154,7 @@ impl Metrics {
             ),
             ("backlog_bytes", "Memory held by the backlog", backpressure.backlog_bytes.used()),
             ("arriving_bytes", "Memory held by request bodies", backpressure.arriving_bytes.used()),
+            ("held_bytes", "Memory of replies that await a cut", backpressure.held_bytes.used()),
             ("unread_bytes", "Memory held by unread replies", backpressure.unread_bytes.used()),
             ("event_readers", "Open streams of events", events.readers()),
         ] {

@@ -11,7 +11,7 @@ use crate::Link;
 
 /// Raise it with any change to what nodes send each other, directly or through the log, or to how
 /// they act on it. The test `protocol` in `testing/fuzz` notices most changes of format.
-pub const PROTOCOL: u32 = 9;
+pub const PROTOCOL: u32 = 10;
 
 /// The greeting is this and the number, big-endian. Its form must never change.
 const MAGIC: [u8; 4] = *b"EPWR";

@@ -145,6 +145,9 @@ pub(crate) struct NetworkTuning {
     pub(crate) reply_timeout: Duration,
     /// How often that timeout is checked.
     pub(crate) reply_sweep_interval: Duration,
+    /// How long a confirmation waits for the next epoch's replies, to share their message. It is longer
+    /// than most epochs, and is what a gateway loses while it cannot read the log.
+    pub(crate) reply_linger: Duration,
     /// Bounds each operation of a reply relay. The gateway has given up long before.
     pub(crate) relay_timeout: Duration,
     /// An idle preview connection is closed, because its gateway may have died. A live one redials.
@@ -451,8 +454,6 @@ pub(crate) struct StatsTuning {
     pub(crate) hot_entities: usize,
     /// How many recent recoveries the console shows.
     pub(crate) recoveries: usize,
-    /// Times are kept for this many epochs, which is more than can be unconfirmed.
-    pub(crate) timed_epochs: usize,
     /// Bounds the steps that are being timed. Peers are at most one step ahead, but a spare that
     /// receives frames finishes no step.
     pub(crate) open_steps: usize,
@@ -582,6 +583,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         reply_queue_bytes: 256 << 20,
         reply_timeout: Duration::from_secs(3),
         reply_sweep_interval: Duration::from_secs(1),
+        reply_linger: Duration::from_millis(50),
         relay_timeout: Duration::from_secs(5),
         preview_idle_timeout: Duration::from_secs(60),
         inbox_capacity: 256,
@@ -718,7 +720,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         window_samples: 4096,
         hot_entities: 8,
         recoveries: 8,
-        timed_epochs: 256,
         open_steps: 8,
     },
 };

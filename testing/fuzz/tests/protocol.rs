@@ -13,7 +13,7 @@ use bytes::Bytes;
 use epochwright_cluster::worker::{PeerFrame, PeerMessage};
 use epochwright_cluster::{
     ControlRecord, Handshake, Heartbeat, HeartbeatAnswer, Preview, ReadBatch, Subscription,
-    TimingFrame, WorkerStats,
+    WorkerFrame, WorkerStats,
 };
 use epochwright_engine::{
     Application, Batch, Engine, Input, Lockstep, Placement, Reply, Stamp, Unmonitored,
@@ -32,7 +32,9 @@ const DECODERS: [(&str, Recode); 12] = [
     ("peer message", |bytes| Some(PeerMessage::decode(bytes).ok()?.encode())),
     ("subscription", |bytes| Some(Subscription::decode(bytes).ok()?.encode())),
     ("embedded log", epochwright_log::embedded::recode_request),
-    ("timing", |bytes| Some(TimingFrame::decode(&[&[0xff; 10], bytes].concat())?.ok()?.encode())),
+    ("worker frame", |bytes| {
+        Some(WorkerFrame::decode(&Bytes::copy_from_slice(bytes)).ok()?.0.encode())
+    }),
     ("peer frame", |bytes| {
         // A frame must end where its contents do.
         let (bytes, mut again) = (Bytes::copy_from_slice(bytes), Vec::new());

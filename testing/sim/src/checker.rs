@@ -1,7 +1,7 @@
-//! Checks the contract's promises against every reply that leaves a worker.
+//! Checks the contract's promises against every reply that is released.
 //!
-//! A reply is treated as received at the moment that it leaves, which is stricter than any client
-//! could be. The checker knows only what was sent and answered, and each epoch's time and seed. It
+//! A reply is treated as received as soon as [any gateway could release it](crate::gateways), which is
+//! stricter than any client could be. The checker knows only what was sent and answered, and each epoch's time and seed. It
 //! is [told the outcome](mod@crate::additions) only of calls whose IDs expire.
 
 use std::collections::BTreeMap;

@@ -121,10 +121,9 @@ impl World {
         drop(self.append(gateway, Stream::Shard(shard), record));
     }
 
-    /// Takes replies as they leave a worker.
-    pub(crate) fn reply(self: &Rc<Self>, from: Node, gateway: GatewayId, replies: &[u8]) {
+    /// Takes replies as soon as any gateway could release them.
+    pub(crate) fn judge(&self, from: Node, replies: &[u8]) {
         self.add_to_fingerprint(replies);
-        let mut tickets = Vec::new();
         for reply in Reply::read_all(replies) {
             let reply = reply.expect("a worker writes whole replies");
             self.trace(format_args!("{from:?}: {reply:?}"));
@@ -157,6 +156,13 @@ impl World {
             if reply.answer == Answer::SendAgain {
                 self.asked_again.borrow_mut().insert(reply.ticket);
             }
+        }
+    }
+
+    /// Takes the replies that a client's gateway has released.
+    pub(crate) fn pass_to_clients(&self, replies: &[u8]) {
+        for reply in Reply::read_all(replies).flatten().filter(|it| it.ticket < reads::FIRST_TICKET)
+        {
             let dropped = [
                 Answer::Shed,
                 Answer::TopicBlocked,
@@ -168,12 +174,10 @@ impl World {
             ];
             let is_dropped =
                 dropped.contains(&reply.answer) || matches!(reply.answer, Answer::Overloaded(_));
-            tickets.extend((!is_dropped).then_some(reply.ticket));
+            if !is_dropped {
+                self.checker.borrow_mut().heard(reply.ticket);
+            }
         }
-        let world = Rc::clone(self);
-        self.send(from, Node::Gateway(gateway.0 as usize), move || {
-            tickets.into_iter().for_each(|ticket| world.checker.borrow_mut().heard(ticket));
-        });
     }
 
     fn draw_request(&self, id: String) -> ClientRequest {

@@ -1,14 +1,14 @@
 //! A deterministic simulator: whole clusters in one thread, from a seed.
 //!
 //! A seed chooses an application, a cluster, its settings, a load and a few seconds of faults. The
-//! engine, the worker's and the coordinator's state machines, failure detection and the snapshot
-//! crate are the production code. Time, the network, the log, the store and the clients are
+//! engine, the worker's and the coordinator's state machines, failure detection, the rule by
+//! which `gateways` hold replies and the snapshot crate are the production code. Time, the network, the log, the store and the clients are
 //! simulated, and every choice that they make is drawn from the seed, so a run repeats exactly.
 //!
 //! A run has three parts (`scenario`): load under faults (`nemesis`); a period without faults, in
 //! which every call must finish and every worker must rejoin; and an audit, which sends every ID
-//! again and reads the whole state. The `checker` sees every reply that leaves a worker, even one
-//! that is lost. A panic, or a worker that halts, fails the run too.
+//! again and reads the whole state. The `checker` sees every reply that a gateway could release,
+//! even one that is lost. A panic, or a worker that halts, fails the run too.
 //!
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
 //! bookkeeping), the internals of Kafka and S3, and damaged data other than the writes for a redo.
@@ -30,6 +30,7 @@ mod erasures;
 mod events;
 mod fickle;
 mod flaky;
+mod gateways;
 mod indexes;
 mod jobs;
 mod log;
@@ -172,6 +173,7 @@ fn simulate<F: Future<Output = ()> + 'static>(
     let mut world = World::new(seed, pool.spawner(), trace);
     configure(&mut world);
     let world = Rc::new(world);
+    world.start_gateways();
     world.scheduler.spawn(play(Rc::clone(&world)));
     world.scheduler.spawn(time::pass_on(Rc::clone(&world)));
     world.scheduler.spawn(time::operate(Rc::clone(&world)));

@@ -104,7 +104,12 @@ impl World {
                 log.attachments.insert(offset, attachment.concat().into());
             }
             if stream == Stream::Control {
+                let last_cut = |log: &Log| log.control.last_cut().map(|cut| cut.epoch);
+                let before = last_cut(&log);
                 world.follow_control(&mut log, from, offset, &record);
+                let new_cut = last_cut(&log).filter(|it| Some(*it) != before);
+                drop(log);
+                world.control_changed(new_cut);
             }
             Some(offset)
         });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_cluster::worker::Pressure;
 use epochwright_cluster::{ControlRecord, Intent, next_view};
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 
 use crate::clients::GATEWAYS;
@@ -77,7 +77,7 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
     if world.releases.has_handovers {
         kinds.extend(vec![Handover; kinds.len()]);
     }
-    let (mut episodes, mut start) = (FuturesUnordered::new(), world.millis(0..1500));
+    let (episodes, mut start) = (FuturesUnordered::new(), world.millis(0..1500));
     while start < end {
         let fault = kinds[world.below(kinds.len())];
         episodes.push(async move {
@@ -91,7 +91,7 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
         });
         start += world.millis(0..world.config.fault_gap_millis);
     }
-    while episodes.next().await.is_some() {}
+    join(episodes.count(), world.trouble_gateways(end)).await;
 }
 
 /// Chance alone would seldom hit the moments after a new view.

@@ -31,8 +31,8 @@ pub(crate) enum Kind {
     Harmless,
     /// It kills each worker that has just run it.
     AfterRunning,
-    /// It kills each worker that is about to send its final reply, and so only after its cut was
-    /// accepted.
+    /// It kills each worker that has its final reply, but only after its cut was accepted. That worker
+    /// sends no reply of the epoch.
     BeforeReplying,
 }
 

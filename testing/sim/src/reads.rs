@@ -25,7 +25,7 @@ pub(crate) struct Read {
     call: OwnedCall,
     /// The highest position that any reply had had when it was sent.
     pub(crate) known: Option<Position>,
-    /// The encoded reply, with the last accepted epoch when it left a worker.
+    /// The encoded reply, with the last accepted epoch when it was released.
     pub(crate) reply: Option<(Vec<u8>, Epoch)>,
 }
 
@@ -97,7 +97,7 @@ impl World {
         first
     }
 
-    /// Takes the reply to a read, as it leaves a worker.
+    /// Takes the reply to a read, as soon as any gateway could release it.
     pub(crate) fn read_replied(&self, Reply { ticket, answer }: Reply<'_>) -> Result<(), String> {
         let checker = &mut *self.checker.borrow_mut();
         let read = &mut checker.reads[(ticket - FIRST_TICKET) as usize];

@@ -156,5 +156,6 @@ impl Operator<'_> {
         let point = at_once(self.backups.restore(backup, &world.direct_snapshots(), 0, now));
         let record = point.expect("nothing damages backups").first_record(world.config.shards);
         world.log.borrow_mut().restore(backup.point.epoch, &record, 1 + world.below(2) as u64);
+        world.start_gateways();
     }
 }

@@ -158,3 +158,42 @@ impl World {
         }
     }
 }
+
+/// A known issue: see `journal/bugs/W134.md`.
+#[test]
+#[should_panic(expected = "a minority of clocks moved the time")]
+fn a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time() {
+    use crate::{nemesis, scenario};
+
+    let configure = |world: &mut World| {
+        (world.config.workers, world.config.hosts) = (3, usize::MAX);
+        // The operator of other runs acts only after this.
+        world.config.fault_period = Duration::from_secs(3600);
+        world.config.settings = Default::default();
+        world.size.set(3);
+    };
+    let play = async |world: Rc<World>| {
+        let _watchdog = scenario::start_watchdog(&world, Duration::from_secs(60));
+        nemesis::resize(&world, 3);
+        world.start_coordinator(0);
+        scenario::settle(&world).await;
+        nemesis::resize(&world, 0);
+        world.coordinators.borrow()[&0].scope.end();
+        world.start_coordinator(0);
+        world.start_worker(0);
+        while world.log.borrow().control.time().standstill.is_none() {
+            world.sleep_random(50..100).await;
+        }
+
+        let clocks = TRUE_CLOCK + world.scheduler.now().as_micros() as u64;
+        let record = TimeConfirmation { clocks, may_run_ahead: true };
+        let worker = world.live_worker(0).expect("it was started");
+        worker.clock.set(TRUE_CLOCK + 5_000_000);
+        world.clocks.borrow_mut().wrong.insert(worker.member.machine().into());
+        let record = ControlRecord::TimeConfirmation(record).encode().into();
+        world.append(Node::Coordinator(0), Stream::Control, record).await;
+        world.scheduler.sleep(Duration::from_secs(2)).await;
+        world.conclude(Ok(()));
+    };
+    assert_eq!(crate::simulate(0, false, configure, play).failure, None);
+}

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::additions::{Clocks, Outcome};
 use crate::checker::Checker;
 use crate::events::Topics;
+use crate::gateways::Gateways;
 use crate::log::Log;
 use crate::network::Network;
 use crate::poison::Poison;
@@ -38,6 +39,7 @@ pub(crate) struct World {
     pub(crate) topics: RefCell<Topics>,
     pub(crate) objects: Arc<Objects>,
     pub(crate) checker: RefCell<Checker>,
+    pub(crate) gateways: RefCell<Gateways>,
     /// How many workers the operator wants.
     pub(crate) size: Cell<usize>,
     /// The last process on each machine, which may be dead.
@@ -113,6 +115,7 @@ impl World {
             topics: RefCell::default(),
             objects: Arc::default(),
             checker: RefCell::default(),
+            gateways: RefCell::default(),
             workers: RefCell::default(),
             coordinators: RefCell::default(),
             secrets,

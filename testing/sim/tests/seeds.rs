@@ -79,6 +79,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "epochs with 100 checks on one worker",
         "fetches",
         "fetches with neighbours",
+        "held replies whose view ended",
         "late records in cuts",
         "old replies found in the store",
         "parts of records",
@@ -90,6 +91,10 @@ fn two_thousand_seeds_keep_every_promise() {
         "recoveries with a replay",
         "redos from the log",
         "redos refused",
+        "replies released after their view",
+        "replies released by a worker's word",
+        "replies released by their cut",
+        "replies that came after their cut",
         "replies: ID reused",
         "replies: not found",
         "replies: overloaded",
@@ -97,6 +102,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "replies: short of memory",
         "replies: set aside",
         "requests that took effect late",
+        "restarts of gateways",
         "slow reads of the control log",
         "stacks saved again",
         "starts of a log that moved back",
@@ -433,18 +439,4 @@ fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
     let survey = survey_of(epochwright_sim::cramped, 0..135, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
     assert!(survey.counts["saves ahead"] >= 135, "{:#?}", survey.counts);
-}
-
-/// A known issue: see `journal/bugs/B39.md`.
-#[test]
-#[should_panic(expected = "after the faults")]
-fn a_record_for_each_member_is_read_in_time_by_epochs_of_one_record() {
-    assert_eq!(epochwright_sim::indexes(188, false).failure, None);
-}
-
-/// A known issue: see `journal/bugs/W134.md`.
-#[test]
-#[should_panic(expected = "a minority of clocks moved the time")]
-fn a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time() {
-    assert_eq!(epochwright_sim::additions(17_180_496_321, false).failure, None);
 }

@@ -26,6 +26,7 @@
 //! reader has seen, and then continues from that cut. The log is trimmed only up to a checkpoint
 //! cut that has been named.
 
+pub(crate) mod attempts;
 pub(crate) mod drain;
 pub(crate) mod encoding;
 pub(crate) mod events;
@@ -46,6 +47,7 @@ use std::ops::Range;
 
 use epochwright_engine::{Epoch, SchemaHistory, Topic, WorkerIndex};
 
+use self::attempts::{AcceptedAttempts, EpochAttempt};
 use self::events::{TopicEnds, WENT_BACK, raise};
 use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
@@ -63,6 +65,7 @@ use crate::{
 pub struct ControlLog {
     view: Option<View>,
     last_cut: Option<(Cut, u128)>,
+    accepted_attempts: AcceptedAttempts,
     checkpoint: Option<Checkpoint>,
     metadata: CheckpointMetadata,
     /// Those that cuts have recorded since the newest checkpoint cut, oldest first.
@@ -265,6 +268,13 @@ impl ControlLog {
         self.metadata.topics.take_cut(cut.stamp.time, &cut.topic_changes);
         self.topic_requests.retain(|_, change| self.metadata.topics.allows(change));
         self.last_cut = Some((cut.clone(), cut.hash()));
+        self.accepted_attempts.add(EpochAttempt::of_cut(cut));
+    }
+
+    /// Whether this attempt's cut was accepted or never can be. `None` if that is still open, or long ago.
+    pub(crate) fn verdict(&self, attempt: &EpochAttempt) -> Option<bool> {
+        let is_too_late = attempt.view < self.view_number() && attempt.epoch > self.last_epoch();
+        self.accepted_attempts.verdict(attempt).or(is_too_late.then_some(false))
     }
 
     /// Whether some records cannot be decided yet. Until they can, the log appears empty.

@@ -13,8 +13,8 @@ use crate::Member;
 pub enum Handshake {
     /// From this worker to the member with this incarnation. Later frames are those of the exchange.
     Peer(Member, u64),
-    /// The worker answers with frames of whole replies, [`TimingFrame`](crate::TimingFrame)s, and an
-    /// empty frame after each [`KEEPALIVE`](Self::KEEPALIVE) of silence.
+    /// The worker answers with [`WorkerFrame`](crate::WorkerFrame)s, and an empty frame after each
+    /// [`KEEPALIVE`](Self::KEEPALIVE) of silence.
     Gateway(GatewayId),
     /// From a gateway that cannot reach the member with this incarnation. The worker connects to
     /// that member in the gateway's name, answers with an empty frame, and relays everything that

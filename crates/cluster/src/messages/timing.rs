@@ -3,11 +3,8 @@
 
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, Malformed};
+use epochwright_engine::Epoch;
 use serde::{Deserialize, Serialize};
-
-/// No frame of replies begins with these bytes, because a ticket's encoding ends within ten bytes.
-const MARK: [u8; 10] = [0xff; 10];
 
 /// A frame from a worker to a gateway. Its times are from the worker's monotonic clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,11 +18,9 @@ pub struct TimingFrame {
 pub enum Timing<T> {
     /// An epoch took these records of the gateway. Each has its first ticket, and when it was read.
     Taken { epoch: Epoch, at: T, records: Vec<(u64, T)> },
-    /// The log acknowledged an epoch's cut.
-    CutAppended { epoch: Epoch, at: T },
-    /// The next frame has replies from this epoch.
+    /// The next frame of replies is from this epoch.
     Replies(EpochTimes<T>),
-    /// The functions of a traced call, in program order. Its reply follows.
+    /// The functions of a traced call, in program order. They are held with the next frame of replies.
     Functions { ticket: u64, spans: Vec<FunctionSpan> },
 }
 
@@ -53,19 +48,6 @@ pub struct EpochTimes<T> {
     pub steps: Vec<T>,
     /// When the engine had finished with the last step's messages.
     pub applied: T,
-    /// When the worker had read the cut and released the replies.
-    pub confirmed: T,
-}
-
-impl TimingFrame {
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, MARK.to_vec()).expect("a vector takes any write")
-    }
-
-    /// `None` for a frame of replies.
-    pub fn decode(frame: &[u8]) -> Option<Result<Self, Malformed>> {
-        Some(postcard::from_bytes(frame.strip_prefix(&MARK)?).map_err(|_| Malformed("timing")))
-    }
 }
 
 impl<T> Timing<T> {
@@ -76,27 +58,12 @@ impl<T> Timing<T> {
                 let records = records.into_iter().map(|(ticket, read)| (ticket, convert(read)));
                 Timing::Taken { epoch, at: convert(at), records: records.collect() }
             }
-            Self::CutAppended { epoch, at } => Timing::CutAppended { epoch, at: convert(at) },
             Self::Functions { ticket, spans } => Timing::Functions { ticket, spans },
-            Self::Replies(EpochTimes { epoch, began, steps, applied, confirmed }) => {
-                let [began, applied, confirmed] = [began, applied, confirmed].map(&convert);
+            Self::Replies(EpochTimes { epoch, began, steps, applied }) => {
+                let [began, applied] = [began, applied].map(&convert);
                 let steps = steps.into_iter().map(convert).collect();
-                Timing::Replies(EpochTimes { epoch, began, steps, applied, confirmed })
+                Timing::Replies(EpochTimes { epoch, began, steps, applied })
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use epochwright_engine::Reply;
-
-    use super::*;
-
-    #[test]
-    fn the_reply_with_the_longest_ticket_is_not_taken_for_timing() {
-        let mut frame = Vec::new();
-        Reply::OUT_OF_MEMORY.write(&mut frame);
-        assert!(TimingFrame::decode(&frame).is_none());
     }
 }

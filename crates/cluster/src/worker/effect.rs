@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Absent, Changes, Epoch, EventChunk, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
-    Topic, WorkerIndex,
+    Absent, Changes, Epoch, EventChunk, GatewayId, Partition, PartitionId, ReplyLookup,
+    SchemaHistory, Secret, Topic, WorkerIndex,
 };
 
 use super::{Observation, PeerFrame, PeerMessage, Replies, Snapshot, TrimPoint};
-use crate::{Checkpoint, FedOutput, Member, Subscription, View, ViewNumber};
+use crate::{Checkpoint, EpochAttempt, FedOutput, Member, Subscription, View, ViewNumber};
 
 #[allow(clippy::large_enum_variant, reason = "most effects are frames")]
 pub enum Effect {
@@ -83,6 +83,12 @@ pub enum Effect {
     /// Send a message to its `to`, or drop it if that link is down.
     SendMessage(PeerMessage),
     Reply(Replies),
+    /// Tell these gateways, which were sent the attempt's replies, that its cut is accepted. They usually
+    /// read that themselves, so it can wait for other messages to them.
+    Confirm {
+        attempt: EpochAttempt,
+        gateways: Vec<GatewayId>,
+    },
 
     /// Add this to the process's [`Feed`](crate::Feed).
     Feed(FedOutput),

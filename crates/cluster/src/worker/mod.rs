@@ -12,8 +12,8 @@
 //! The next view may arrive in any phase, and starts again from the first. In every phase, and as a spare,
 //! the worker keeps its standbys up to date. The invariants are:
 //!
-//! - Neither a reply nor a snapshot leaves until this worker has itself read that epoch's accepted
-//!   cut. An evicted worker therefore sends nothing.
+//! - No snapshot leaves until this worker has itself read that epoch's accepted cut, and gateways
+//!   [hold](crate::HeldReplies) its replies for the same cut. So nothing of an evicted worker is shown.
 //! - A log's first cut is made only once the store is marked as this cluster's. So any cut proves
 //!   the mark. A process also checks once that the store is not ahead of the log (`store_watch`).
 //! - A view attempts each epoch once. A worker never enters the same view twice.

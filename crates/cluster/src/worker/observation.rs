@@ -43,7 +43,7 @@ pub enum Observation {
         /// How many topics take no events, in the whole cluster.
         blocked_topics: usize,
     },
-    /// The log lines and spans of an epoch whose cut has been accepted. A replay has none.
+    /// The log lines of an epoch whose cut has been accepted. A replay has none.
     Calls(Vec<CallReport>),
     /// The log has taken so many events. The oldest of them had waited this long since its epoch.
     Published {

@@ -115,10 +115,6 @@ pub struct Reply<'a> {
 }
 
 impl<'a> Reply<'a> {
-    /// Answers no request. A worker repeats it while it has too little memory for its partitions,
-    /// so that no epoch can run.
-    pub const OUT_OF_MEMORY: Self = Self { ticket: u64::MAX, answer: Answer::ShortOfMemory };
-
     pub fn write(&self, replies: &mut Vec<u8>) {
         postcard::to_io(self, replies).expect("a vector takes any write");
     }

@@ -27,7 +27,7 @@ pub(crate) use self::by_function::FunctionLatency;
 pub(crate) use self::histograms::Histograms;
 use crate::tuning::TUNING;
 
-const STAGES: [&str; 18] = [
+const STAGES: [&str; 17] = [
     "gateway",
     "append_wait",
     "input_append",
@@ -44,7 +44,6 @@ const STAGES: [&str; 18] = [
     "step_8+",
     "apply",
     "cut_append",
-    "cut_read",
     "reply",
 ];
 /// The number of steps that have a stage of their own. The last stage includes all later steps.
@@ -132,7 +131,8 @@ struct Group {
 pub(crate) struct CallTimer {
     /// When workers took each record into an epoch, by the number of the record's first submission.
     taken: BTreeMap<u64, Taken>,
-    cuts_appended: BTreeMap<Epoch, Instant>,
+    /// When the gateway first knew of these cuts, and so of those before them.
+    cuts_read: BTreeMap<Epoch, Instant>,
     answered: Vec<Group>,
 }
 
@@ -143,18 +143,18 @@ impl CallTimer {
         next_number: u64,
         now: Instant,
     ) {
-        match *timing {
-            Timing::Taken { epoch, at, ref records } => {
-                for &(ticket, read) in records {
-                    let (record, _) = crate::in_flight::split_ticket(ticket, next_number);
-                    self.taken.entry(record).or_insert(Taken { epoch, read, at });
-                }
+        if let Timing::Taken { epoch, at, ref records } = *timing {
+            for &(ticket, read) in records {
+                let (record, _) = crate::in_flight::split_ticket(ticket, next_number);
+                self.taken.entry(record).or_insert(Taken { epoch, read, at });
             }
-            Timing::CutAppended { epoch, at } => _ = self.cuts_appended.insert(epoch, at),
-            Timing::Replies(_) | Timing::Functions { .. } => {}
         }
         forget(&mut self.taken, |taken| now - taken.at);
-        forget(&mut self.cuts_appended, |at| now - *at);
+    }
+
+    pub(crate) fn cut_read(&mut self, epoch: Epoch, now: Instant) {
+        self.cuts_read.entry(epoch).or_insert(now);
+        forget(&mut self.cuts_read, |at| now - *at);
     }
 
     /// Records that one call of submission `number` was answered.
@@ -163,12 +163,13 @@ impl CallTimer {
         number: u64,
         submission: &mut SubmissionTimes,
         epoch: &EpochTimes<Instant>,
+        now: Instant,
     ) {
         let key = (number, epoch.epoch);
         match self.answered.get_mut(submission.group) {
             Some(group) if group.key == key => group.calls += 1,
             _ => {
-                let moments = self.moments(submission, epoch);
+                let moments = self.moments(submission, epoch, now);
                 submission.group = self.answered.len();
                 self.answered.push(Group { key, moments, calls: 1 });
             }
@@ -197,7 +198,7 @@ impl CallTimer {
         now: Instant,
     ) -> Vec<(&'static str, Range<Instant>)> {
         let (mut spans, mut end, mut began) = (Vec::new(), now, now);
-        for (stage, moment) in STAGES.iter().zip(self.moments(submission, epoch)).rev() {
+        for (stage, moment) in STAGES.iter().zip(self.moments(submission, epoch, now)).rev() {
             began = began.min(moment);
             if let Some((name, _)) = SPANS.iter().find(|(_, first)| first == stage) {
                 spans.push((*name, began..std::mem::replace(&mut end, began)));
@@ -206,10 +207,15 @@ impl CallTimer {
         spans.into_iter().rev().filter(|(_, times)| !times.is_empty()).collect()
     }
 
-    fn moments(&self, submission: &SubmissionTimes, epoch: &EpochTimes<Instant>) -> StageStarts {
-        let EpochTimes { began, ref steps, applied, confirmed, .. } = *epoch;
+    fn moments(
+        &self,
+        submission: &SubmissionTimes,
+        epoch: &EpochTimes<Instant>,
+        now: Instant,
+    ) -> StageStarts {
+        let EpochTimes { began, ref steps, applied, .. } = *epoch;
         // `finish` moves a start that is too late back to the start of the next stage.
-        let unknown = confirmed;
+        let unknown = now;
         let taken = self.taken.get(&submission.record);
         // The worker that replies may have joined the epoch later than the one that read the call.
         let began = taken.filter(|taken| taken.epoch == epoch.epoch).map_or(began, |it| it.at);
@@ -234,8 +240,7 @@ impl CallTimer {
             end_7,
             delivered,
             applied,
-            self.cuts_appended.get(&epoch.epoch).map_or(unknown, |&at| at.max(applied)),
-            confirmed,
+            self.cuts_read.range(epoch.epoch..).next().map_or(unknown, |(_, &at)| at.max(applied)),
         ]
     }
 }

@@ -10,7 +10,7 @@ fn millis(millis: u64) -> Duration {
 }
 
 /// The stages of two calls that are queued at 1, sent at 3 and answered at 100, by epoch 9. The
-/// replying worker runs that epoch from 40 to 70, and confirms it at 90.
+/// replying worker runs that epoch from 40 to 70, and the gateway reads the next cut at 90.
 fn stages(appended: u64, heard: &[Timing<u64>], steps: &[u64]) -> String {
     let start = Instant::now();
     let at = |time| start + millis(time);
@@ -20,8 +20,11 @@ fn stages(appended: u64, heard: &[Timing<u64>], steps: &[u64]) -> String {
     submission.appended(at(appended));
     heard.iter().for_each(|timing| timer.record_timing(&timing.clone().map(at), 1 << 20, at(95)));
     let steps = steps.iter().copied().map(at).collect();
-    let epoch = EpochTimes { epoch: 9, began: at(40), steps, applied: at(70), confirmed: at(90) };
-    (0..2).for_each(|_| timer.answered(RECORD + 1, &mut submission, &epoch));
+    let epoch = EpochTimes { epoch: 9, began: at(40), steps, applied: at(70) };
+    [(8, 60), (10, 90), (10, 95)]
+        .into_iter()
+        .for_each(|(epoch, time)| timer.cut_read(epoch, at(time)));
+    (0..2).for_each(|_| timer.answered(RECORD + 1, &mut submission, &epoch, at(100)));
     timer.finish(&histograms, at(100));
 
     let json = histograms.json();
@@ -42,11 +45,11 @@ fn taken(epoch: Epoch, read: u64, at: u64) -> Timing<u64> {
 
 #[test]
 fn each_stage_gets_its_own_time() {
-    let heard = [taken(9, 17, 38), Timing::CutAppended { epoch: 9, at: 83 }];
+    let heard = [taken(9, 17, 38)];
     assert_eq!(
         stages(12, &heard, &[45, 51, 66]),
         "gateway 1, append_wait 2, input_append 9, input_read 5, epoch_wait 21, \
-         step_1 7, step_2 6, step_3 15, apply 4, cut_append 13, cut_read 7, reply 10"
+         step_1 7, step_2 6, step_3 15, apply 4, cut_append 20, reply 10"
     );
 }
 
@@ -72,9 +75,10 @@ fn a_workers_clock_is_followed_whatever_it_reads_and_a_slow_frame_does_not_move_
     let (start, mut clock) = (Instant::now(), WorkerClock::default());
     let mut delay = |sent, received| {
         let sent = Duration::from_secs(1_000_000_000) + millis(sent);
-        let frame = TimingFrame { sent, timing: Timing::CutAppended { epoch: 0, at: sent } };
+        let frame =
+            TimingFrame { sent, timing: Timing::Taken { epoch: 0, at: sent, records: Vec::new() } };
         let now = start + millis(received);
-        let Some(Timing::CutAppended { at, .. }) = clock.convert(frame, now) else { panic!() };
+        let Some(Timing::Taken { at, .. }) = clock.convert(frame, now) else { panic!() };
         (now - at).as_secs_f64().mul_add(1e3, 0.5) as u64
     };
     assert_eq!([delay(0, 9), delay(10, 11), delay(20, 51), delay(60, 61)], [0, 0, 30, 0]);

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use epochwright_cluster::{Handshake, Member, TimingFrame};
+use epochwright_cluster::{Handshake, Member};
 use epochwright_engine::GatewayId;
 use epochwright_link::Links;
 use futures::{SinkExt, TryStreamExt};
@@ -16,14 +16,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::{FramedRead, FramedWrite};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::links::dial;
+use crate::links::{Decoder, LinkEvent, dial};
 use crate::tuning::TUNING;
-
-pub(super) enum LinkEvent {
-    Replies(Bytes),
-    /// The link broke, so the reads that were sent on it may never be answered.
-    Broken,
-}
 
 pub(super) struct WorkerLink {
     pub(super) member: Member,
@@ -85,7 +79,7 @@ impl Connector {
             let was_down = self.is_down.swap(true, Relaxed);
             while self.queue.try_recv().is_ok() {}
             if !was_down {
-                let _ = self.events.send(LinkEvent::Broken).await;
+                let _ = self.events.send(LinkEvent::Changed).await;
             }
             sleep(TUNING.links.redial_pause).await;
         }
@@ -105,6 +99,7 @@ impl Connector {
             }
         };
         let receiving = async {
+            let mut decoder = Decoder::default();
             loop {
                 let received = incoming.read_buffer().len();
                 let frame = match timeout(TUNING.links.silence_timeout, incoming.try_next()).await {
@@ -113,8 +108,8 @@ impl Connector {
                     frame => frame??.ok_or(io::ErrorKind::UnexpectedEof)?,
                 };
                 self.is_down.store(false, Relaxed);
-                if !frame.is_empty() && TimingFrame::decode(&frame).is_none() {
-                    let _ = self.events.send(LinkEvent::Replies(frame.freeze())).await;
+                if let Some(event) = decoder.take(&frame.freeze())? {
+                    let _ = self.events.send(event).await;
                 }
             }
         };

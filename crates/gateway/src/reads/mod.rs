@@ -20,8 +20,10 @@ use epochwright_link::Links;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
-use self::link::{LinkEvent, WorkerLink};
+use self::link::WorkerLink;
+use crate::held::{Held, ReplyFrame};
 use crate::in_flight::{TICKETS_EACH, large_part, split_ticket};
+use crate::links::LinkEvent;
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::submission::Submission;
@@ -32,6 +34,7 @@ pub(crate) struct Reads {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) workers: Links,
     pub(crate) control: watch::Receiver<ControlLog>,
+    pub(crate) held: Held,
 }
 
 struct Pending {
@@ -82,10 +85,12 @@ impl Reads {
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             in_flight.submit(arrivals.drain(..));
+            let holds = !in_flight.reads.held.is_empty();
             tokio::select! {
                 biased;
                 Ok(()) = view.changed() => in_flight.follow_view(),
-                _ = sweeps.tick(), if !in_flight.pending.is_empty() => in_flight.sweep(),
+                Ok(()) = in_flight.reads.control.changed(), if holds => in_flight.release(),
+                _ = sweeps.tick(), if holds || !in_flight.pending.is_empty() => in_flight.sweep(),
                 1.. = receiver.recv_many(&mut events, TUNING.backlog.queued_frames) => {
                     in_flight.handle_link_events(events.drain(..));
                 }
@@ -97,8 +102,10 @@ impl Reads {
 
 impl InFlightReads {
     fn follow_view(&mut self) {
-        let Reads { application, workers, control, .. } = &self.reads;
-        let Some(view) = control.borrow().view().cloned() else { return };
+        let Some(view) = self.reads.control.borrow().view().cloned() else { return };
+        // The reads that the last view has answered need not be sent again.
+        self.release();
+        let Reads { application, workers, .. } = &self.reads;
         let mut former = std::mem::take(&mut self.links);
         self.links.extend(view.members.into_iter().map(|member| {
             let kept = former.extract_if(.., |link| link.member == member).next();
@@ -164,17 +171,27 @@ impl InFlightReads {
         }
     }
 
-    /// Forwards the replies that have arrived, grouped by submission.
     fn handle_link_events(&mut self, events: impl Iterator<Item = LinkEvent>) {
-        let now = Instant::now();
+        let (now, held, mut is_broken) = (Instant::now(), &mut self.reads.held, false);
         for event in events {
             match event {
-                LinkEvent::Broken => self.send_all_again(),
-                LinkEvent::Replies(frame) => {
-                    Reply::read_all(&frame).flatten().for_each(|it| self.answer(it, now))
-                }
+                LinkEvent::Changed => is_broken = true,
+                LinkEvent::Replies(attempt, frame) => held.hold(attempt, frame, now),
+                LinkEvent::Confirmed(attempt) => held.confirm(attempt),
+                LinkEvent::Timing(_) | LinkEvent::OutOfMemory => {}
             }
         }
+        self.release();
+        if is_broken {
+            self.send_all_again();
+        }
+    }
+
+    /// Forwards the replies whose cuts are accepted, grouped by submission.
+    fn release(&mut self) {
+        let frames = self.reads.held.release(&self.reads.control.borrow_and_update());
+        let now = Instant::now();
+        frames.iter().flat_map(ReplyFrame::read).for_each(|reply| self.answer(reply, now));
         for number in self.unflushed.drain(..) {
             if let Some(pending) = self.pending.get_mut(&number) {
                 pending.submission.client.flush(&self.reads.metrics);
@@ -218,6 +235,7 @@ impl InFlightReads {
 
     fn sweep(&mut self) {
         let now = Instant::now();
+        self.reads.held.sweep(now);
         self.pending.retain(|_, Pending { submission, arrived, .. }| {
             let is_late = now - *arrived >= TUNING.replies.deadline;
             if is_late {

@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_cluster::overload::Flows;
 use epochwright_cluster::{
-    Checkpoint, ControlLog, ControlRecord, Cut, EventProgress, Handshake, Member, TopicChange,
-    TopicRecord, View,
+    Checkpoint, ControlLog, ControlRecord, Cut, EpochAttempt, EventProgress, Handshake, Member,
+    TopicChange, TopicRecord, View, WorkerFrame,
 };
 use epochwright_engine::{
     Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
@@ -73,6 +73,11 @@ pub(crate) struct State {
     pub(crate) unread: HashSet<u16>,
     /// This many of the next epochs run, but their replies are lost.
     pub(crate) mute_epochs: usize,
+    /// The next epoch sends its replies, but its cut waits in `open_cut`.
+    pub(crate) delays_cut: bool,
+    pub(crate) open_cut: Option<Cut>,
+    /// Readers of the control log get nothing.
+    pub(crate) hides_control: bool,
     /// The number of attempts that reached the log, not counting ID checks.
     pub(crate) appended: usize,
     pub(crate) records: usize,
@@ -106,7 +111,7 @@ pub(crate) struct State {
 impl State {
     /// Runs an epoch on whatever is new in the shards.
     fn run(&mut self) {
-        let Some(view) = self.view.clone() else { return };
+        let Some(view) = self.view.clone().filter(|_| self.open_cut.is_none()) else { return };
         let mut ends = self.cut.as_ref().map_or(vec![0; SHARDS.into()], |cut| cut.ends.clone());
         let mut batches = Vec::new();
         for (shard, end) in (0..).zip(&mut ends).filter(|(shard, _)| !self.unread.contains(shard)) {
@@ -136,14 +141,42 @@ impl State {
             metadata: self.decided.metadata(epoch + 1),
             ..Cut::default()
         };
-        self.append_control(&ControlRecord::Cut(cut.clone()));
-        self.cut = Some(cut);
         if self.mute_epochs > 0 {
             self.mute_epochs -= 1;
         } else if let Some(gateway) = &self.gateway {
             // Twice, as after a replay.
-            let _ = gateway.send(replies.repeat(2));
+            let head = WorkerFrame::Replies(EpochAttempt::of_cut(&cut)).encode();
+            let _ = gateway.send([head, replies.repeat(2)].concat());
         }
+        self.open_cut = Some(cut);
+        if !std::mem::take(&mut self.delays_cut) {
+            self.accept_cut();
+        }
+    }
+
+    pub(crate) fn accept_cut(&mut self) {
+        let cut = self.open_cut.take().unwrap();
+        self.append_control(&ControlRecord::Cut(cut.clone()));
+        self.cut = Some(cut);
+    }
+
+    /// Forgets every call, and the epoch whose cut is open.
+    pub(crate) fn roll_back(&mut self) {
+        (self.open_cut, self.done) = Default::default();
+    }
+
+    /// The worker says that the last cut was accepted.
+    pub(crate) fn confirm(&self) {
+        let frame = WorkerFrame::Confirmed(EpochAttempt::of_cut(self.cut.as_ref().unwrap()));
+        self.gateway.as_ref().unwrap().send(frame.encode()).unwrap();
+    }
+
+    /// Appends a view with the same members.
+    pub(crate) fn renew_view(&mut self) {
+        let mut view = self.view.take().unwrap();
+        view.number += 1;
+        self.append_control(&ControlRecord::View(view.clone()));
+        self.view = Some(view);
     }
 
     /// The keys `never` and `shed` get no answer and `Shed`, and `large` gets a result of 1 MiB.
@@ -344,7 +377,9 @@ impl Log for Cluster {
 
     fn read(&self, _: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         let next = async |(cluster, offset): (Self, Offset)| {
-            cluster.until(|state| state.control.len() as Offset > offset).await;
+            cluster
+                .until(|state| !state.hides_control && state.control.len() as Offset > offset)
+                .await;
             let first = cluster.state().control_start;
             if offset < first {
                 return Err(LogError::Trimmed { wanted: offset, first });

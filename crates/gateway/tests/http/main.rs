@@ -8,6 +8,7 @@ mod client;
 mod cluster;
 mod events;
 mod faults;
+mod held;
 mod throttling;
 mod tokens;
 mod unread;

@@ -1,4 +1,4 @@
-//! Writes functions' log lines, reports slow calls, and sends spans to the gateways that trace them.
+//! Writes functions' log lines, reports slow calls, and makes spans for the gateways that trace them.
 //!
 //! A thread of its own writes the lines, so that a slow disk or a full pipe delays no epoch. If that
 //! thread falls too far behind, lines are dropped and counted.
@@ -11,9 +11,11 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::{FunctionSpan, Timing, View};
-use epochwright_engine::{Application, CallReport, Detail, Diagnostic, FunctionId, Level, Origin};
+use epochwright_engine::{
+    Application, CallReport, Detail, Diagnostic, FunctionId, GatewayId, Level, Origin,
+};
 
-use super::gateways::Gateways;
+use super::gateways::Frame;
 use super::metrics::Metrics;
 use super::timing;
 use crate::logging::FUNCTION_TARGET;
@@ -62,13 +64,17 @@ impl CallReporter {
         self.workers = view.members.iter().map(|member| member.name.clone()).collect();
     }
 
-    pub(super) fn report(&self, calls: Vec<CallReport>, gateways: &Gateways) {
-        for call in calls.iter().filter(|call| !call.tracers.is_empty()) {
-            let spans = self.spans(call);
-            gateways.send(call.tracers.iter().map(|&(gateway, ticket)| {
-                (gateway, timing::frame(Timing::Functions { ticket, spans: spans.clone() }))
-            }));
-        }
+    pub(super) fn spans_for_gateways<'a>(
+        &self,
+        call: &'a CallReport,
+    ) -> impl Iterator<Item = (GatewayId, Frame)> + use<'a> {
+        let spans = self.spans(call);
+        call.tracers.iter().map(move |&(gateway, ticket)| {
+            (gateway, timing::frame(Timing::Functions { ticket, spans: spans.clone() }))
+        })
+    }
+
+    pub(super) fn report(&self, calls: Vec<CallReport>) {
         let Shared { queued_bytes, metrics, .. } = &*self.shared;
         if queued_bytes.load(Relaxed) > TUNING.functions.queued_log_bytes {
             return metrics.dropped_lines(calls.len());

@@ -6,9 +6,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::ensure;
-use epochwright_cluster::Activity;
 use epochwright_cluster::worker::{Event, Pressure, Settings};
-use epochwright_engine::Reply;
+use epochwright_cluster::{Activity, WorkerFrame};
 use futures::executor::block_on;
 use tokio::time::sleep;
 
@@ -187,9 +186,7 @@ impl MemoryShortage {
 pub(super) async fn tell_gateways(health: HealthReporter, gateways: Gateways) {
     loop {
         if health.condition().activity == Activity::OutOfMemory {
-            let mut frame = Vec::new();
-            Reply::OUT_OF_MEMORY.write(&mut frame);
-            gateways.broadcast(frame.into());
+            gateways.broadcast(&WorkerFrame::OutOfMemory);
         }
         sleep(TUNING.memory.notice_period).await;
     }

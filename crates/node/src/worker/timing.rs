@@ -2,62 +2,59 @@
 //!
 //! This work is done once for each record, step or frame, never for each call.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use epochwright_cluster::worker::{Observation, PeerFrame};
-use epochwright_cluster::{EpochTimes, Hop, Member, StepId, Timing, TimingFrame};
+use epochwright_cluster::{EpochTimes, Hop, Member, StepId, Timing, TimingFrame, WorkerFrame};
 use epochwright_engine::{Epoch, GatewayId, WorkerIndex};
 
-use super::gateways::Gateways;
+use super::gateways::{Frame, Gateways};
 use crate::tuning::TUNING;
 
 /// The zero point of the monotonic clock that all of a worker's threads share.
 pub(crate) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
-pub(super) fn frame(timing: Timing<Duration>) -> Bytes {
-    TimingFrame { sent: ORIGIN.elapsed(), timing }.encode().into()
+pub(super) fn frame(timing: Timing<Duration>) -> Frame {
+    WorkerFrame::Timing(TimingFrame { sent: ORIGIN.elapsed(), timing }).into()
 }
 
 #[derive(Default)]
 pub(super) struct EpochTimer {
     /// The records of the epoch that is about to begin.
     taken: BTreeMap<GatewayId, Vec<(u64, Duration)>>,
-    /// The times of recent epochs, oldest first.
-    epochs: VecDeque<EpochTimes<Duration>>,
+    /// The gateways whose records the running epoch took.
+    senders: Vec<GatewayId>,
+    /// The times of the newest epoch.
+    times: Option<EpochTimes<Duration>>,
 }
 
 impl EpochTimer {
     pub(super) fn record(&mut self, observation: &Observation, gateways: &Gateways) {
-        match (observation, self.epochs.back_mut()) {
+        match (observation, &mut self.times) {
             (&Observation::Taken { gateway, first_ticket, read_at }, _) => {
                 self.taken.entry(gateway).or_default().push((first_ticket, read_at));
             }
             (&Observation::Began { epoch, at }, _) => {
+                self.senders = self.taken.keys().copied().collect();
                 let taken = std::mem::take(&mut self.taken).into_iter();
-                gateways.send(
+                gateways.send_later(
                     taken.map(|(to, records)| (to, frame(Timing::Taken { epoch, at, records }))),
                 );
-                self.epochs.drain(..self.epochs.len().saturating_sub(TUNING.stats.timed_epochs));
-                let steps = Vec::new();
-                let times = EpochTimes { epoch, began: at, steps, applied: at, confirmed: at };
-                self.epochs.push_back(times);
+                self.times = Some(EpochTimes { epoch, began: at, steps: Vec::new(), applied: at });
             }
-            (&Observation::Step { at, .. }, Some(times)) => {
-                times.steps.push(at);
-                times.applied = at;
-            }
-            (Observation::Epoch { .. }, Some(times)) => times.applied = ORIGIN.elapsed(),
+            (&Observation::Step { at, .. }, Some(times)) => times.steps.push(at),
+            // A gateway needs those frames before it releases the epoch's replies.
+            (Observation::Epoch { .. }, _) => gateways.send_queued(self.senders.drain(..)),
             _ => {}
         }
     }
 
-    /// The timing frame to send before the replies of `epoch`, which has just been confirmed.
-    pub(super) fn confirmed(&self, epoch: Epoch) -> Option<Bytes> {
-        let times = self.epochs.iter().rfind(|times| times.epoch == epoch)?.clone();
-        Some(frame(Timing::Replies(EpochTimes { confirmed: ORIGIN.elapsed(), ..times })))
+    /// The timing frame to send before the replies of `epoch`, which has just ended.
+    pub(super) fn ended(&self, epoch: Epoch) -> Option<Frame> {
+        let times = self.times.clone().filter(|times| times.epoch == epoch)?;
+        Some(frame(Timing::Replies(EpochTimes { applied: ORIGIN.elapsed(), ..times })))
     }
 }
 

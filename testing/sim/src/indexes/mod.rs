@@ -24,6 +24,10 @@ const CITIES: usize = 3;
 
 /// Runs one seed. `trace` prints what happens.
 pub fn indexes(seed: u64, trace: bool) -> Run {
+    run(seed, trace, |_| {})
+}
+
+fn run(seed: u64, trace: bool, adjust: fn(&mut World)) -> Run {
     let play = async |world: Rc<World>| {
         let office = Office { world: world.clone(), requests: Cell::new(0) };
         let edits = join_all((0..4).map(|_| office.edit()));
@@ -36,7 +40,11 @@ pub fn indexes(seed: u64, trace: bool) -> Run {
         };
         join(scenario::play_and_then(world, check), work.clone()).await;
     };
-    crate::simulate(seed, trace, |world| world.config.extension = Some(Club::around), play)
+    let configure = |world: &mut World| {
+        world.config.extension = Some(Club::around);
+        adjust(world);
+    };
+    crate::simulate(seed, trace, configure, play)
 }
 
 struct Office {
@@ -139,4 +147,16 @@ impl Office {
         }
         world.count("indexes: audited");
     }
+}
+
+/// A known issue: see `journal/bugs/B39.md`.
+#[test]
+#[should_panic(expected = "after the faults")]
+fn a_record_for_each_member_is_read_in_time_by_epochs_of_one_record() {
+    // Whether the seed misses its time as it is drawn depends on every detail of its timing.
+    let slow_down = |world: &mut World| {
+        assert_eq!(world.config.settings.epoch_bytes, 1);
+        world.config.settings.epoch_gap = Duration::from_millis(500);
+    };
+    assert_eq!(run(188, false, slow_down).failure, None);
 }

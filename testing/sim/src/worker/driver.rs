@@ -82,7 +82,7 @@ impl Driver {
 
     pub(super) async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
         let Host { world, process } = self.host.clone();
-        let scheduler = &world.scheduler;
+        let (scheduler, mut poisoned) = (&world.scheduler, Vec::new());
         loop {
             process.observed.lock().tick_limit_micros = tick_limit_micros(&world);
             let times = Arc::clone(&process.coordinator_times.borrow());
@@ -109,11 +109,16 @@ impl Driver {
             {
                 return world.poison_worker(&process);
             }
-            while let Some(effect) = self.worker.next_effect() {
-                if let Effect::Reply(replies) = &effect
-                    && replies.frames().any(|frame| world.poison.is_in(frame))
-                {
-                    return world.poison_worker(&process);
+            while let Some(mut effect) = self.worker.next_effect() {
+                match &mut effect {
+                    Effect::Reply(it) if it.frames.iter().any(|(_, it)| world.poison.is_in(it)) => {
+                        it.frames.clear();
+                        poisoned.push(it.attempt);
+                    }
+                    Effect::Confirm { attempt, .. } if poisoned.contains(attempt) => {
+                        return world.poison_worker(&process);
+                    }
+                    _ => {}
                 }
                 self.carry_out(effect);
             }
@@ -200,11 +205,12 @@ impl Driver {
             }
             Effect::SendMessage(message) => self.links.tell(host, &message),
             Effect::Reply(replies) => {
-                for (gateway, bytes) in replies {
+                for (gateway, bytes) in replies.frames {
                     host.process.traffic.borrow_mut().reply_frames += 1;
-                    world.reply(node, gateway, &bytes);
+                    world.reply(node, gateway, replies.attempt, bytes);
                 }
             }
+            Effect::Confirm { attempt, gateways } => world.confirm(node, &gateways, attempt),
             Effect::OpenSnapshots { view, me, from } => self.store_tasks.open(host, view, me, from),
             Effect::Save(snapshot) => self.store_tasks.save(Save::Checkpoint(snapshot)),
             Effect::SaveAhead(changes) => self.store_tasks.save(Save::Ahead(changes)),

@@ -12,19 +12,14 @@ pub(super) const AREA: Area = Area {
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "an epoch that has only reads does not wait for its cut, so an evicted worker answers",
-        edits: &[
-            ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
-            ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
-            (
-                "cluster/src/worker/epoch/running/finish.rs",
-                "let outcome = Unconfirmed::new(",
-                "let mut report = report;
-                 if status.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
-                     cx.effects.push_back(Effect::Reply(crate::worker::epoch::confirm::Replies(std::mem::take(&mut report.replies), epoch)));
-                 }
-                 let outcome = Unconfirmed::new(",
-            ),
-        ],
+        edits: &[(
+            "cluster/src/worker/epoch/running/finish.rs",
+            "let bytes = outcome.reply_bytes()",
+            "if status.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
+                 cx.effects.push_back(Effect::Confirm { attempt, gateways: Vec::new() });
+             }
+             let bytes = outcome.reply_bytes()",
+        )],
     },
     Mutant {
         bug: "a read begins though the step that was sent before it arrived may be the last",

@@ -9,6 +9,7 @@ mod detection;
 mod escrow;
 mod events;
 mod handovers;
+mod held_replies;
 mod indexes;
 mod jobs;
 mod large_values;
@@ -32,6 +33,7 @@ use super::{Area, Finder, Mutant};
 
 pub(super) const AREAS: &[Area] = &[
     protocol::AREA,
+    held_replies::AREA,
     checkpoints::AREA,
     recovery::AREA,
     outputs::AREA,

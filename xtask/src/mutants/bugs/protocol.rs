@@ -8,17 +8,12 @@ pub(super) const AREA: Area =
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
-        bug: "replies leave before their cut is accepted",
-        edits: &[
-            ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
-            ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
-            (
-                "cluster/src/worker/epoch/running/finish.rs",
-                "let outcome = Unconfirmed::new(",
-                "cx.effects.push_back(Effect::Reply(crate::worker::epoch::confirm::Replies(report.replies.clone(), epoch)));
-                 let outcome = Unconfirmed::new(",
-            ),
-        ],
+        bug: "replies are confirmed before their cut is accepted",
+        edits: &[(
+            "cluster/src/worker/epoch/confirm.rs",
+            "frames, traced }));",
+            "frames, traced })); cx.effects.push_back(Effect::Confirm { attempt, gateways: Vec::new() });",
+        )],
     },
     Mutant {
         bug: "an evicted worker's cut is accepted",

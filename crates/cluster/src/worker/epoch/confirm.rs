@@ -1,18 +1,23 @@
-//! Fencing. An epoch's replies and snapshot can be obtained only by presenting its accepted cut.
+//! Fencing. An epoch's snapshot and log lines can be obtained only by presenting its accepted cut.
+//! Its replies leave at once, but name the attempt, so that gateways [hold](crate::HeldReplies) them
+//! for the same cut.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{CallReport, Changes, Epoch, GatewayId, PartitionId};
 
+use crate::EpochAttempt;
 use crate::worker::checkpoint::cuts::AcceptedCut;
-use crate::worker::{Effect, Halt, Observation};
+use crate::worker::{Context, Effect, Halt, Observation};
 
 /// The results of an epoch. Until its cut is accepted, the epoch may still be rolled back.
 pub(crate) struct Unconfirmed {
-    epoch: Epoch,
-    digest: u64,
-    replies: Vec<(GatewayId, Bytes)>,
+    attempt: EpochAttempt,
+    /// The gateways that hold its replies, and the size of those.
+    gateways: BTreeSet<GatewayId>,
+    reply_bytes: usize,
     checkpoint: Option<Taken>,
     calls: Vec<CallReport>,
 }
@@ -25,8 +30,13 @@ pub(crate) struct Taken {
     pub(crate) live_bytes: u64,
 }
 
-/// The replies of a confirmed epoch.
-pub struct Replies(Vec<(GatewayId, Bytes)>, Epoch);
+/// The replies of an epoch that may not be confirmed yet.
+pub struct Replies {
+    pub attempt: EpochAttempt,
+    pub frames: Vec<(GatewayId, Bytes)>,
+    /// The calls that gateways trace. Their spans must be sent before the replies.
+    pub traced: Vec<CallReport>,
+}
 
 /// This worker's part of a checkpoint at a confirmed epoch.
 pub struct Snapshot {
@@ -35,62 +45,50 @@ pub struct Snapshot {
 }
 
 impl Unconfirmed {
-    pub(crate) fn new(
-        epoch: Epoch,
-        digest: u64,
-        replies: Vec<(GatewayId, Bytes)>,
+    /// Sends the replies, and keeps the rest.
+    pub(crate) fn send_replies(
+        cx: &mut Context,
+        attempt: EpochAttempt,
+        frames: Vec<(GatewayId, Bytes)>,
+        calls: Vec<CallReport>,
         checkpoint: Option<Taken>,
     ) -> Self {
-        Self { epoch, digest, replies, checkpoint, calls: Vec::new() }
-    }
-
-    /// Adds log lines and spans. An epoch that is rolled back must not show them either.
-    pub(crate) fn with_calls(self, calls: Vec<CallReport>) -> Self {
-        Self { calls, ..self }
+        let gateways = frames.iter().map(|(gateway, _)| *gateway).collect();
+        let reply_bytes = frames.iter().map(|(_, frame)| frame.len()).sum();
+        if !frames.is_empty() {
+            let traced = calls.iter().filter(|call| !call.tracers.is_empty()).cloned().collect();
+            cx.effects.push_back(Effect::Reply(Replies { attempt, frames, traced }));
+        }
+        Self { attempt, gateways, reply_bytes, checkpoint, calls }
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
-        self.epoch
+        self.attempt.epoch
     }
 
     pub(crate) fn reply_bytes(&self) -> usize {
-        self.replies.iter().map(|(_, frame)| frame.len()).sum()
+        self.reply_bytes
     }
 
     pub(crate) fn confirm(
         self,
         accepted: &AcceptedCut,
     ) -> Result<impl Iterator<Item = Effect> + use<>, Halt> {
-        let Self { epoch, digest, replies, checkpoint, calls } = self;
-        let cut = accepted.cut();
-        assert_eq!(cut.epoch, epoch);
+        let Self { attempt, gateways, checkpoint, calls, .. } = self;
+        let (EpochAttempt { epoch, digest, .. }, cut) = (attempt, accepted.cut());
         if cut.digest != digest {
             return Err(Halt::Diverged { epoch, last: epoch, logged: cut.digest, found: digest });
         }
-        let replies = (!replies.is_empty()).then_some(Effect::Reply(Replies(replies, epoch)));
+        assert_eq!(
+            EpochAttempt::of_cut(cut),
+            attempt,
+            "replies name another attempt than their cut"
+        );
+        let gateways = Vec::from_iter(gateways);
+        let replies = (!gateways.is_empty()).then_some(Effect::Confirm { attempt, gateways });
         let snapshot = checkpoint.map(|taken| Effect::Save(Snapshot { epoch, taken }));
-        // A gateway needs the spans of a call before its reply.
         let calls = (!calls.is_empty()).then_some(Effect::Observe(Observation::Calls(calls)));
         Ok(calls.into_iter().chain(replies).chain(snapshot))
-    }
-}
-
-impl Replies {
-    pub fn epoch(&self) -> Epoch {
-        self.1
-    }
-
-    pub fn frames(&self) -> impl Iterator<Item = &Bytes> {
-        self.0.iter().map(|(_, frame)| frame)
-    }
-}
-
-impl IntoIterator for Replies {
-    type Item = (GatewayId, Bytes);
-    type IntoIter = std::vec::IntoIter<Self::Item>;
-
-    fn into_iter(self) -> Self::IntoIter {
-        self.0.into_iter()
     }
 }
 

@@ -4,8 +4,8 @@
 //! know that from its own state. The step that it is waiting for may have been an epoch's last,
 //! whose cut and replies are already out, or the worker may have been evicted long ago. So a read
 //! becomes eligible to run only when this worker sends its next step. The epoch's cut needs this
-//! step, so the cut is appended after the read arrived. The read's reply waits for that cut, so an
-//! evicted worker never sends one.
+//! step, so the cut is appended after the read arrived. The read's reply is held for that cut, so
+//! that of an evicted worker is never shown.
 //!
 //! Between epochs every read is eligible, since the next epoch cannot end without this worker. The
 //! argument does not depend on any clock.

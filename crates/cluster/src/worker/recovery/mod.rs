@@ -26,7 +26,7 @@ use super::epoch::status::EpochStatus;
 use super::replicas::Replicas;
 use super::{Context, Effect, Halt, Observation, PeerSummary, Pressure, RecoveryTimes};
 use crate::exchange::Mailbox;
-use crate::{Cut, Wait};
+use crate::{Cut, EpochAttempt, Wait};
 use redo::Redo;
 
 pub(super) struct Recovery {
@@ -284,7 +284,9 @@ impl Recovery {
             return Ok(());
         }
         // A worker that died may not have sent these. Gateways ignore those they have had.
-        let outcome = Unconfirmed::new(epoch, report.digest, report.replies, None);
+        let attempt = EpochAttempt::of_cut(accepted.cut());
+        let outcome = Unconfirmed::send_replies(cx, attempt, report.replies, Vec::new(), None);
+        let accepted = cx.history.accepted(epoch).expect("it was there above");
         cx.effects.extend(outcome.confirm(accepted)?);
         Ok(())
     }

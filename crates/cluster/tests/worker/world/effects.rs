@@ -88,7 +88,16 @@ impl World {
             Effect::SendMessage(message) => {
                 self.send(name, message.to, Event::PeerMessage(message))
             }
-            Effect::Reply(replies) => replies.into_iter().for_each(|(_, r)| self.reply(name, &r)),
+            // The transcripts show replies as a gateway does that cannot read the log.
+            Effect::Reply(replies) => {
+                for (_, frame) in replies.frames {
+                    self.node(name).replies.hold(replies.attempt, frame);
+                }
+            }
+            Effect::Confirm { attempt, .. } => {
+                let frames = self.node(name).replies.confirm(attempt);
+                frames.iter().for_each(|frame| self.reply(name, frame));
+            }
             Effect::OpenSnapshots { view, from, .. } => {
                 let from = from.map_or((0, 0), |from| (from.view.number, from.epoch));
                 self.node(name).saving = (view.number, from);

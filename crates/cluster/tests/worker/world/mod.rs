@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, LogSpace, Now, Settings, Worker};
 use epochwright_cluster::{
-    ControlLog, ControlRecord, Drain, Feed, Intent, Member, Preview, ReadBatch, Subscription,
-    ViewNumber, next_view, version_hash,
+    ControlLog, ControlRecord, Drain, Feed, HeldReplies, Intent, Member, Preview, ReadBatch,
+    Subscription, ViewNumber, next_view, version_hash,
 };
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
@@ -65,6 +65,7 @@ struct Node {
     readers: BTreeMap<u16, (ViewNumber, u64)>,
     peers: BTreeMap<WorkerIndex, Member>,
     feed: Feed,
+    replies: HeldReplies<Bytes>,
     subscriptions: BTreeMap<Member, Subscription>,
     /// The view, and the snapshot that its next one builds on.
     saving: (ViewNumber, (ViewNumber, Epoch)),
@@ -88,9 +89,19 @@ impl World {
         let engine = Engine::new(code, Box::new(epochwright_engine::Unmonitored));
         let worker = Worker::new(identity, settings.clone(), engine, Default::default());
         let (frozen, events, control, readers, peers, subscriptions, saving) = Default::default();
-        let feed = Feed::new(usize::MAX);
-        let node =
-            Node { worker, frozen, events, control, readers, peers, feed, subscriptions, saving };
+        let (feed, replies) = (Feed::new(usize::MAX), HeldReplies::default());
+        let node = Node {
+            worker,
+            frozen,
+            events,
+            control,
+            readers,
+            peers,
+            feed,
+            replies,
+            subscriptions,
+            saving,
+        };
         self.nodes.insert(name.into(), node);
     }
 

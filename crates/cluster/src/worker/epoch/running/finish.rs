@@ -5,10 +5,10 @@ use std::time::Duration;
 use epochwright_engine::EpochReport;
 
 use super::{Parts, Running};
-use crate::Checkpoint;
 use crate::worker::epoch::confirm::{Taken, Unconfirmed};
 use crate::worker::epoch::status::EpochStatus;
 use crate::worker::{Context, Effect, Observation};
+use crate::{Checkpoint, EpochAttempt};
 
 /// An epoch that defers more than one call for this many that finish is followed after the
 /// shortest gap, since those calls are waiting.
@@ -32,6 +32,7 @@ impl Running {
             status.saved.max(status.draining) <= view.placement.workers,
             "a member was counted twice"
         );
+        let attempt = EpochAttempt::of_report(view.number, epoch, &report);
         let completed = self.schedule.completed(status, view.placement.workers);
         if completed.is_some() {
             self.admission.checkpoint_completed(now);
@@ -126,8 +127,8 @@ impl Running {
         self.streaming = status.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.awaits_store = status.has_reply_lookups;
         self.schedule.is_wanted_for_memory = status.full;
-        let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint)
-            .with_calls(report.calls);
+        let outcome =
+            Unconfirmed::send_replies(cx, attempt, report.replies, report.calls, checkpoint);
         let bytes = outcome.reply_bytes().max(recorded_bytes);
         self.unconfirmed_bytes += bytes;
         self.unconfirmed.push_back((outcome, now, bytes));
