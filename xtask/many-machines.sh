@@ -8,12 +8,17 @@ if [ $# -ne 7 ]; then
     cat >&2 <<USAGE
 usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
 
-  ROLE     log, ceph, gateway (with a coordinator) or worker
+  ROLE     log, ceph, gateway (with a coordinator) or worker; or
+           load, which waits for all workers, runs the sale and prints where the time went; or
+           stop, which kills what was started with this FOLDER
   INDEX    this machine's place in its role's list, from 0
   FOLDER   for this machine's data
   *_HOSTS  names, separated by commas: 3 for the log, and 3 or more for Ceph
 
   LARKSPUR      the program [target/release/larkspur]
+  MEASURE       the program that measures [target/release/epochwright-measure]
+  MEASURE_FLAGS for its command "run", such as --duration 60s --save FILE
+  BENCH_FLAGS   for "larkspur bench" [sale --threads 6]
   LOG_KIND      embedded, or kafka, which a release up to cd38d0cb needs; the same on every machine [embedded]
   LOGS          the folder for the processes' output, and for a file with each one's ID [FOLDER/logs]
   PREFIX        a new one gives an empty cluster in the same folders [sales]
@@ -36,6 +41,7 @@ IFS=, read -ra workers <<<"$7"
 # A dozen S3 gateways are enough, however many machines the data needs.
 s3=("${ceph[@]:0:12}")
 larkspur=${LARKSPUR:-target/release/larkspur} logs=${LOGS:-$folder/logs}
+measure=${MEASURE:-target/release/epochwright-measure}
 prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8} kind=${LOG_KIND:-embedded}
 
 # The test store's fixed keys.
@@ -43,10 +49,20 @@ export EPOCHWRIGHT_INSECURE=1 AWS_ACCESS_KEY_ID=epochwright AWS_SECRET_ACCESS_KE
 [ -z "${ZONE:-}" ] || export EPOCHWRIGHT_ZONE=$ZONE
 mkdir -p "$folder" "$logs"
 
+# runs NAME: whether that process is alive. Another may have got its ID, but not its output.
+runs() {
+    [ -f "$logs/$1.pid" ] && [ "/proc/$(<"$logs/$1.pid")/fd/2" -ef "$logs/$1.log" ]
+}
+# launch NAME PROGRAM ARGUMENTS...
+launch() {
+    if ! runs "$1"; then
+        "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
+        echo $! >"$logs/$1.pid"
+    fi
+}
 # start NAME ARGUMENTS...
 start() {
-    "$larkspur" "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
-    echo $! >"$logs/$1.pid"
+    launch "$1" "$larkspur" "${@:2}"
 }
 # list FORMAT HOSTS...
 list() {
@@ -78,6 +94,10 @@ embedded)
     ;;
 esac
 
+if [[ $role =~ ^(log|gateway|worker)$ ]]; then
+    launch measure "$measure" node --listen 0.0.0.0:7700 --dir "$folder"
+fi
+
 case $role in
 log)
     start "$kind" "${log_server[@]}"
@@ -108,6 +128,22 @@ worker)
             --listen "0.0.0.0:$((7500 + i))" --advertise "${workers[index]}:$((7500 + i))" \
             --metrics-listen "0.0.0.0:$((7600 + i))" $( ((i < ${SPINNERS:-$each})) && echo ${SPIN:+--spin "$SPIN"}) \
             --log "$log" --store "$store" --coordinators "$(list %s:7300 "${gateways[@]}")"
+    done
+    ;;
+load)
+    # The first view has all the workers that the coordinators expect.
+    for gateway in "${gateways[@]}"; do
+        curl --silent --show-error --fail --retry 180 --retry-delay 1 --retry-all-errors \
+            --output /dev/null "http://$gateway:7400/readyz" 2>"$logs/load.log" ||
+            { echo "$gateway is not ready: $(tail -1 "$logs/load.log")" >&2 && exit 1; }
+    done
+    exec "$measure" run --log "$4" --gateways "$6" --workers "$7" --workers-each "$each" ${MEASURE_FLAGS:-} \
+        -- "$larkspur" bench ${BENCH_FLAGS:-sale --threads 6} --gateways "$(list http://%s:7400 "${gateways[@]}")"
+    ;;
+stop)
+    for file in "$logs"/*.pid; do
+        name=$(basename "$file" .pid)
+        while runs "$name" && kill -KILL "$(<"$file")"; do sleep 0.05; done
     done
     ;;
 *)

@@ -53,6 +53,7 @@ pub use messages::handshake::Handshake;
 pub use messages::preview::{Preview, shard_reader};
 pub use messages::read_batch::ReadBatch;
 pub use messages::timing::{EpochTimes, FunctionSpan, Timing, TimingFrame};
+pub use messages::trace::{Stretch, Trace, TraceRecord, Work};
 pub use messages::worker_frame::WorkerFrame;
 pub use messages::worker_stats::{HotEntity, Recovery, StragglerSteps, WorkerStats};
 pub use tuning::{Service, TUNING, Tuning};

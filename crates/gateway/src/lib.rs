@@ -74,7 +74,7 @@ pub use command::Args;
 pub use control::follow_control;
 use epochwright_api::limits;
 pub use events::{cursor_offsets, epoch_of};
-pub use http::{Access, serve_metrics};
+pub use http::{Access, MetricsPort};
 pub use openapi::openapi;
 
 use crate::backpressure::Backpressure;

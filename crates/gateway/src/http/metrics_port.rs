@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use hyper::body::Incoming;
-use hyper::{Request, StatusCode};
+use hyper::{Method, Request, StatusCode};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
@@ -15,22 +15,34 @@ use super::{Handler, accept};
 use crate::metrics::CONTENT_TYPE;
 use crate::outcome::Refusal;
 
-/// Serves until it is dropped. `render` gives `/metrics` in the OpenMetrics format, and `is_ready`
-/// decides `/readyz`.
-pub async fn serve_metrics(
-    listener: TcpListener,
+type Source<T> = Box<dyn Fn() -> T + Send + Sync>;
+
+pub struct MetricsPort {
     access: Access,
-    render: impl Fn() -> String + Send + Sync + 'static,
-    is_ready: impl Fn() -> bool + Send + Sync + 'static,
-) {
-    let port = MetricsPort { access, render: Box::new(render), is_ready: Box::new(is_ready) };
-    accept(listener, &[(Handle::current(), Arc::new(port))]).await;
+    render: Source<String>,
+    is_ready: Source<bool>,
+    take_trace: Option<Source<Vec<u8>>>,
 }
 
-struct MetricsPort {
-    access: Access,
-    render: Box<dyn Fn() -> String + Send + Sync>,
-    is_ready: Box<dyn Fn() -> bool + Send + Sync>,
+impl MetricsPort {
+    /// `render` gives `/metrics` in the OpenMetrics format, and `is_ready` decides `/readyz`.
+    pub fn new(
+        access: Access,
+        render: impl Fn() -> String + Send + Sync + 'static,
+        is_ready: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { access, render: Box::new(render), is_ready: Box::new(is_ready), take_trace: None }
+    }
+
+    /// `take` answers `POST /trace`.
+    pub fn with_trace(self, take: impl Fn() -> Vec<u8> + Send + Sync + 'static) -> Self {
+        Self { take_trace: Some(Box::new(take)), ..self }
+    }
+
+    /// Serves until it is dropped.
+    pub async fn serve(self, listener: TcpListener) {
+        accept(listener, &[(Handle::current(), Arc::new(self))]).await;
+    }
 }
 
 impl Handler for MetricsPort {
@@ -48,6 +60,12 @@ impl Handler for MetricsPort {
             (_, "/metrics") => return whole(StatusCode::OK, CONTENT_TYPE, (self.render)()),
             (_, "/healthz") => return healthy(),
             (_, "/readyz") => return readiness((self.is_ready)()),
+            (_, "/trace")
+                if head.method == Method::POST
+                    && let Some(take) = &self.take_trace =>
+            {
+                return whole(StatusCode::OK, "application/octet-stream", take());
+            }
             _ => Refusal::new(StatusCode::NOT_FOUND, "not_found", "try GET /metrics"),
         };
         let mut text = Vec::new();

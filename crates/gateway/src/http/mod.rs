@@ -42,7 +42,7 @@ use tokio::time::{sleep, timeout};
 
 pub use access::Access;
 pub(crate) use batcher::Batcher;
-pub use metrics_port::serve_metrics;
+pub use metrics_port::MetricsPort;
 
 use self::delivery::Deliveries;
 use self::open_requests::{OpenRequest, OpenRequests};

@@ -14,7 +14,7 @@ use anyhow::{Context, bail, ensure};
 use epochwright_client::Client;
 use epochwright_engine::actions::{Listing, QUEUES};
 use epochwright_engine::{Application, version_hash};
-use epochwright_gateway::{Access, serve_metrics};
+use epochwright_gateway::{Access, MetricsPort};
 use epochwright_link::{SecurityArgs, Tokens, when_port_is_free};
 use epochwright_local::GatewayArgs;
 use tokio::net::TcpListener;
@@ -103,7 +103,7 @@ async fn serve(
         let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
         let (metrics, is_ready) = (metrics.clone(), is_ready.clone());
         let is_ready = move || is_ready.load(Ordering::Relaxed);
-        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), is_ready));
+        tokio::spawn(MetricsPort::new(access, move || metrics.render(), is_ready).serve(listener));
     }
     let names = Vec::from_iter(application.actions().iter().map(|it| &*it.name));
     tracing::info!(version = application.version(), "running the actions [{}]", names.join(", "));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use epochwright_gateway::{Access, serve_metrics};
+use epochwright_gateway::{Access, MetricsPort};
 use epochwright_link::{Insecure, SecurityArgs, TokenArgs, when_port_is_free};
 use epochwright_snapshot::backup::{Backup, BackupError, Backups, Keep, Trust};
 use tokio::net::TcpListener;
@@ -84,7 +84,7 @@ impl Follower {
         tracing::info!("serving metrics on {}", listener.local_addr()?);
         let (metrics, finished) = (self.metrics.clone(), self.metrics.finished.clone());
         let is_ready = move || finished.get() > 0;
-        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), is_ready));
+        tokio::spawn(MetricsPort::new(access, move || metrics.render(), is_ready).serve(listener));
         Ok(())
     }
 

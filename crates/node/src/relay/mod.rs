@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use epochwright_client::{Client, Error, Event};
-use epochwright_gateway::{Access, serve_metrics};
+use epochwright_gateway::{Access, MetricsPort};
 use epochwright_link::{SecurityArgs, Tokens, when_port_is_free};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -92,7 +92,7 @@ async fn serve(
         let tokens = Tokens { call: args.cluster.gateways.token()?, admin: None };
         let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
         let metrics = metrics.clone();
-        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), || true));
+        tokio::spawn(MetricsPort::new(access, move || metrics.render(), || true).serve(listener));
     }
     let cursor = first_cursor(&client, args, file.load()?).await?;
     file.save(&cursor)?;

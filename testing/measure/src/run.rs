@@ -1,0 +1,214 @@
+//! Runs the benchmark, and gathers the recording.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use epochwright_cluster::Trace;
+use epochwright_local::{Manifest, Role, http_client};
+use reqwest::blocking::Client;
+
+use crate::analysis::Timeline;
+use crate::limit::{self, Node, Route};
+use crate::recording::{Machine, Recording};
+
+/// How often each worker is asked for its records. It stops tracing after ten seconds without a request.
+const TRACE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// The folder of a cluster on this machine
+    #[arg(long, conflicts_with_all = ["log", "gateways", "workers"], required_unless_present = "workers")]
+    dir: Option<PathBuf>,
+    /// The machines of the log. Each of these hosts, and of the next, must run `node`
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    log: Vec<String>,
+    /// The machines of the gateways
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    gateways: Vec<String>,
+    /// The machines of the workers, as they advertise them
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',', requires_all = ["log", "gateways"])]
+    workers: Vec<String>,
+    /// The port on which `node` listens
+    #[arg(long, default_value_t = 7700)]
+    node_port: u16,
+    /// The port of each machine's first worker's `--metrics-listen`. Its other workers have the next ones
+    #[arg(long, default_value_t = 7600)]
+    metrics_port: u16,
+    /// The number of workers on each machine
+    #[arg(long, default_value_t = 8)]
+    workers_each: u16,
+    /// Calls a second, for the benchmark and for the limit
+    #[arg(long, default_value_t = 250_000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// How long the benchmark's load lasts
+    #[arg(long, default_value = "30s")]
+    duration: humantime::Duration,
+    /// How long each measurement of the limit lasts, and the rest between the set-up and the load
+    #[arg(long, default_value = "5s")]
+    limit_for: humantime::Duration,
+    /// Leave the workers untraced, as a build from before the trace needs
+    #[arg(long)]
+    no_trace: bool,
+    /// Keep the recording in this file, for `report`
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    /// Such as `larkspur bench sale --dir DIR`, without a rate or a duration
+    #[arg(last = true, required = true, value_name = "BENCHMARK")]
+    bench: Vec<String>,
+}
+
+/// Where to find each thing that is measured.
+struct Addresses {
+    route: Route,
+    /// Each machine's name, role and node.
+    machines: Vec<(String, &'static str, String)>,
+    traces: Vec<String>,
+}
+
+/// Ends the benchmark if the measurement fails first.
+struct Benchmark(Child);
+
+impl Drop for Benchmark {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+impl Run {
+    pub(crate) fn record(&self) -> anyhow::Result<Recording> {
+        let mut addresses = self.addresses()?;
+        if self.no_trace {
+            addresses.traces.clear();
+        }
+        let limit = |route| limit::measure(route, self.rate.into(), *self.limit_for);
+        // Right after the set-up, the cluster is still storing it, which would make the limit too high.
+        let before = limit(&addresses.route)?;
+        let mut bench = self.set_up()?;
+        thread::sleep(*self.limit_for);
+        let client = http_client(TRACE_EVERY * 5);
+        addresses.traces.iter().try_for_each(|url| take_trace(&client, url).map(drop))?;
+
+        drop(bench.0.stdin.take());
+        let mut recording = watch(&client, &addresses, Instant::now() + *self.duration)?;
+        recording.bench = std::io::read_to_string(bench.0.stdout.take().expect("it is piped"))?;
+        let status = bench.0.wait()?;
+        ensure!(!recording.bench.is_empty(), "the benchmark ended with {status}");
+
+        recording.limits.push(("before".into(), before));
+        // A run with faults may have cost a machine, and its other figures are still of use.
+        let mut after = |name: String, route| match limit(route) {
+            Ok(latency) => recording.limits.push((name, latency)),
+            Err(error) => eprintln!("{error:#}"),
+        };
+        after("after".into(), &addresses.route);
+        let owners =
+            Timeline::new(&recording.traces).map(|it| it.last_owners()).unwrap_or_default();
+        let workers = self.workers.iter().filter(|host| owners.contains(host));
+        let workers = Vec::from_iter(workers.map(|host| format!("{host}:{}", self.node_port)));
+        let narrow = Route { workers, ..addresses.route.clone() };
+        if (1..self.workers.len()).contains(&narrow.workers.len()) {
+            after(format!("then on the last {} owners alone", narrow.workers.len()), &narrow);
+        }
+        self.save.iter().try_for_each(|file| recording.write(file))?;
+        Ok(recording)
+    }
+
+    fn addresses(&self) -> anyhow::Result<Addresses> {
+        if let Some(dir) = &self.dir {
+            let manifest = Manifest::running(dir)?;
+            let nodes =
+                |count| (0..count).map(|_| Node::on_loopback(dir)).collect::<Result<_, _>>();
+            let gateways = nodes(manifest.gateways.len())?;
+            let route = Route { gateways, workers: nodes(1)?, replicas: nodes(3)? };
+            let workers = manifest.processes.iter().filter(|it| it.role == Role::Worker);
+            let traces =
+                workers.filter_map(|it| Some(it.metrics.as_ref()?.replace("/metrics", "/trace")));
+            let machines = vec![("this machine".into(), "all", route.workers[0].clone())];
+            return Ok(Addresses { route, machines, traces: traces.collect() });
+        }
+        let node = |host: &String| format!("{host}:{}", self.node_port);
+        let roles = [("log", &self.log), ("gateway", &self.gateways), ("worker", &self.workers)];
+        let [replicas, gateways, workers] =
+            roles.map(|(_, hosts)| hosts.iter().map(node).collect());
+        let machines = roles
+            .iter()
+            .flat_map(|(role, hosts)| hosts.iter().map(|it| (it.clone(), *role, node(it))));
+        let ports = self.metrics_port..self.metrics_port.saturating_add(self.workers_each);
+        let traces = self
+            .workers
+            .iter()
+            .flat_map(|host| ports.clone().map(move |port| format!("http://{host}:{port}/trace")));
+        Ok(Addresses {
+            route: Route { gateways, workers, replicas },
+            machines: machines.collect(),
+            traces: traces.collect(),
+        })
+    }
+
+    /// Returns once the benchmark has made its entities. Closing its input starts the load.
+    fn set_up(&self) -> anyhow::Result<Benchmark> {
+        let mut command = Command::new(&self.bench[0]);
+        command.args(&self.bench[1..]).arg("--start-on-input");
+        command.args([format!("--rate={}", self.rate), format!("--duration={}", self.duration)]);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let spawned = command.spawn().with_context(|| format!("cannot run {}", self.bench[0]));
+        let mut bench = Benchmark(spawned?);
+        let lines = BufReader::new(bench.0.stderr.take().expect("it is piped")).lines();
+        let mut lines = lines.map_while(Result::ok).inspect(|line| eprintln!("{line}"));
+        ensure!(lines.any(|line| line == "Ready."), "the benchmark ended before its load began");
+        thread::spawn(|| lines.for_each(drop));
+        Ok(bench)
+    }
+}
+
+fn take_trace(client: &Client, url: &str) -> anyhow::Result<Trace> {
+    let take =
+        || anyhow::Ok(Trace::decode(&client.post(url).send()?.error_for_status()?.bytes()?)?);
+    take().with_context(|| format!("cannot trace {url}; --no-trace does without"))
+}
+
+/// Gathers traces and counters until `end`. A worker that does not answer leaves a gap in its trace.
+fn watch(client: &Client, addresses: &Addresses, end: Instant) -> anyhow::Result<Recording> {
+    let follow = |url: &str, place: usize| {
+        // The workers take turns, so that their traces make no burst on the network.
+        let mut pause = TRACE_EVERY * place as u32 / addresses.traces.len() as u32;
+        let mut whole = Trace::default();
+        while Instant::now() < end {
+            thread::sleep(pause.min(end.saturating_duration_since(Instant::now())));
+            pause = TRACE_EVERY;
+            match take_trace(client, url) {
+                Ok(mut more) => {
+                    whole.records.append(&mut more.records);
+                    (whole.worker, whole.machine) = (more.worker, more.machine);
+                }
+                Err(error) => eprintln!("{error:#}"),
+            }
+        }
+        whole
+    };
+    thread::scope(|scope| {
+        let traces = addresses.traces.iter().enumerate();
+        let traces =
+            Vec::from_iter(traces.map(|(place, url)| scope.spawn(move || follow(url, place))));
+        let machines = Vec::from_iter(addresses.machines.iter().map(|(name, role, node)| {
+            scope.spawn(move || {
+                let counters = limit::watch_counters(node, || Instant::now() >= end)?;
+                anyhow::Ok((name.clone(), Machine { role: (*role).into(), counters }))
+            })
+        }));
+        let machines = machines.into_iter().map(|it| it.join().expect("a watcher does not panic"));
+        Ok(Recording {
+            machines: machines.collect::<Result<BTreeMap<_, _>, _>>()?,
+            traces: traces
+                .into_iter()
+                .map(|it| it.join().expect("a watcher does not panic"))
+                .collect(),
+            ..Recording::default()
+        })
+    })
+}
