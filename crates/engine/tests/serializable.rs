@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_engine::kind::FIELD;
+use epochwright_engine::kind::{FIELD, MARKS};
 use epochwright_engine::testing::{Oracle, OwnedCall, RandomApplication, SeededRng};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
@@ -408,6 +408,12 @@ impl Store {
         for (id, changes) in cluster.engines.iter_mut().flat_map(|e| e.checkpoint(epoch)) {
             for (key, value) in changes.to_vec() {
                 match value {
+                    // Which marks share a list depends on when the checkpoints were taken.
+                    Some(list) if key[0] == MARKS && key.len() > 1 => {
+                        let lists = list.chunks(5).map(|it| ([&[MARKS], it].concat(), it.into()));
+                        self.0[id as usize].extend(lists);
+                        None
+                    }
                     Some(value) => self.0[id as usize].insert(key, value),
                     None => self.0[id as usize].remove(&*key),
                 };

@@ -259,7 +259,7 @@ fn encode(
     let mut object = SegmentWriter::new(name, secret, tuning, entry_bytes, clean_through);
     for slice in batch {
         slice.merge(|(key, value)| {
-            let has_expired = key[0] == kind::EXPIRING && expiry::has_expired(&key[1..], time);
+            let has_expired = expiry::of_entry(key).is_some_and(|it| expiry::has_passed(it, time));
             if !has_expired && (value.is_some() || !bottom[slice.stack]) {
                 object.push((key, value));
             }

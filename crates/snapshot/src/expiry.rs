@@ -1,4 +1,4 @@
-//! Removes replies whose request IDs have expired from the store.
+//! Removes replies whose request IDs have expired from the store. The marks of those IDs go in the same way.
 //!
 //! Replies that expire have their own stack, and so after their first merge they have their own
 //! objects. Each segment records when its replies expire, and a manifest drops the segment once all
@@ -56,7 +56,7 @@ impl Manifest {
     /// Drops the segments in which every reply has expired, except those that a merge is reading.
     pub(crate) fn drop_expired(&mut self, time: u64, is_input: impl Fn(&Segment) -> bool) {
         let mut has_dropped = false;
-        for stack in self.partitions.values_mut().filter_map(|it| it.get_mut(&kind::EXPIRING)) {
+        for (_, stack) in self.partitions.values_mut().flatten().filter(|it| kind::expires(*it.0)) {
             for at in (0..stack.len()).rev() {
                 let segment = stack[at];
                 // The next segment changes too, if it becomes the first of their run.

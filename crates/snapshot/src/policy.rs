@@ -108,9 +108,9 @@ impl Policy {
         self.unreadable.retain(|object| manifest.objects.contains_key(object));
         let readable = (!self.unreadable.is_empty()).then(|| self.above_damage(manifest));
         let Some(readable) = readable else { return self.plan_job(manifest) };
-        // Only replies can be purged without the bottom of their stack. Other merges would stay due.
+        // Only replies and marks can be purged without the bottom of their stack. Other merges would stay due.
         let purge_through = self.purge_through;
-        if !manifest.stacks_in(&self.unreadable).iter().all(|id| kind::is_reply(id.kind)) {
+        if !manifest.stacks_in(&self.unreadable).iter().all(|id| kind::is_written_once(id.kind)) {
             self.purge_through = 0;
         }
         let job = self.plan_job(&readable);
@@ -188,9 +188,9 @@ impl Policy {
         let (inputs, bottom) = (segments[range.clone()].to_vec(), range.start == 0);
         let inherited = inputs.iter().map(|input| input.clean_through).min().unwrap_or(0);
         let clean_through = match (stack.kind, segments.get(range.end)) {
-            // A reply is never overwritten, and any merge drops those that have expired.
-            (kind::REPLY, _) => Epoch::MAX,
-            (kind::EXPIRING, _) => self.last_stored.0,
+            // A reply or a mark is never overwritten, and any merge drops those that have expired.
+            (kind::REPLY | kind::MARKS, _) => Epoch::MAX,
+            (kind::EXPIRING | kind::EXPIRING_MARKS, _) => self.last_stored.0,
             _ if !bottom => 0,
             // The output is exactly the state before the next run's first change.
             (_, None) => self.epoch,
@@ -269,7 +269,7 @@ impl Policy {
     }
 
     fn purge_tasks(&self, manifest: &Manifest, id: StackId, stack: &[Segment]) -> Vec<Task> {
-        if !kind::is_reply(id.kind) {
+        if !kind::is_written_once(id.kind) {
             return vec![self.task(manifest, id, 0..stack.len())];
         }
         let places = (0..stack.len()).filter(|at| self.awaits_purge(&stack[*at]));
@@ -283,7 +283,7 @@ impl Policy {
         let bytes = block_bytes(stack);
         let mut biggest_tier = u64::MAX;
         match id.kind {
-            kind::REPLY | kind::EXPIRING => {}
+            _ if kind::is_written_once(id.kind) => {}
             kind::DEFERRED | kind::OUTBOX => return Some(all()),
             kind::FIELD if self.garbage_count_due(id, bytes) => {
                 return Some(Task { count_garbage: true, ..all() });

@@ -198,10 +198,12 @@ impl<L> SegmentWriter<L> {
             [kind::REPLY, id @ ..] => self.hashes.extend(id_hash(&self.secret, id)),
             [kind::EXPIRING, id @ ..] => {
                 self.hashes.extend(expiring_hash(&self.secret, id).unwrap_or_default());
-                let bytes = key.len() + value.map_or(0, <[u8]>::len);
-                self.expiries.push((expiry::of(id).unwrap_or(Second::MAX), bytes));
             }
             _ => {}
+        }
+        if kind::expires(key[0]) {
+            let bytes = key.len() + value.map_or(0, <[u8]>::len);
+            self.expiries.push((expiry::of_entry(key).unwrap_or(Second::MAX), bytes));
         }
         // A block and its index entry hold three whole keys. One deletion can remove a million entries
         // whose keys differ only at the end, so their blocks grow with the key.

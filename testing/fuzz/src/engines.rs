@@ -76,6 +76,7 @@ pub(crate) fn row_seeds() -> Vec<Vec<u8>> {
         kind::OUTBOX,
         kind::DEFERRED,
         kind::REPLY,
+        kind::MARKS,
     ];
     Vec::from_iter(kinds.into_iter().flat_map(|kind| {
         let entries = Vec::from_iter(SOUND.iter().filter(|(key, _)| key[0] == kind));

@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 
 use epochwright_engine::testing::{Oracle, OwnedCall};
-use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp, TimerRun, expiry};
+use epochwright_engine::{
+    Answer, Epoch, Position, Reply, RequestHash, Secret, Stamp, TimerRun, expiry,
+};
 
 use crate::reads::Read;
 use crate::timers::check_none_lost;
@@ -25,6 +27,8 @@ pub(crate) struct Checker {
     /// By ticket.
     attempts: Vec<Attempt>,
     ids: BTreeMap<String, History>,
+    /// Each ID, by every hash that it may turn out to have.
+    by_hash: BTreeMap<RequestHash, String>,
     pub(crate) reads: Vec<Read>,
     pub(crate) highest: Option<Position>,
 }
@@ -132,6 +136,24 @@ impl Checker {
         answer: Answer,
     ) -> Result<(), String> {
         self.ids.get_mut(id).expect("it was sent").settle(id, call, answer)
+    }
+
+    pub(crate) fn note_hashes(&mut self, id: &str, secrets: &[Secret]) {
+        self.by_hash.extend(secrets.iter().map(|secret| (RequestHash::of(secret, id), id.into())));
+    }
+
+    /// A member of the newest view has run a function for this request, in a new epoch.
+    pub(crate) fn ran(&self, request: RequestHash) -> Result<(), String> {
+        let Some(id) = self.by_hash.get(&request) else { return Ok(()) };
+        let History { calls, reply, .. } = &self.ids[id];
+        // A call that reuses an ID at another root is no repeat, and may run in vain.
+        let has_one_root = calls
+            .windows(2)
+            .all(|it| (&it[0].0.entity, &it[0].0.key) == (&it[1].0.entity, &it[1].0.key));
+        match reply {
+            Some(_) if has_one_root => Err(format!("{id} ran again after its final reply")),
+            _ => Ok(()),
+        }
     }
 
     /// The reply has got back to its client.

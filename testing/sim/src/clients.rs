@@ -74,6 +74,9 @@ impl World {
             }
             for (request, tickets) in &mut open {
                 let ticket = self.checker.borrow_mut().sent(request, self.cluster_time());
+                if tickets.is_empty() {
+                    self.checker.borrow_mut().note_hashes(&request.id, &self.secrets);
+                }
                 tickets.push(ticket);
                 self.poison
                     .tickets

@@ -134,6 +134,7 @@ impl Attempt {
             && !cx.directives.is_replay()
             && packed.order.lane() == Lane::New;
         let status = match cx.directives.for_call(&transaction) {
+            Directive::Run if packed.may_be_repeat => Status::Deferred(Lane::Retry),
             Directive::Run => Status::Ready,
             Directive::Defer(lane) => policy::defer(transaction.order, lane),
             Directive::Screen(lane) => {

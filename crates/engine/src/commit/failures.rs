@@ -54,7 +54,7 @@ impl Failures {
     }
 
     /// Records a failure that does not affect the rest of the transaction's chain.
-    fn note_alone(&mut self, order: Order, cause: Cause) {
+    pub(super) fn note_alone(&mut self, order: Order, cause: Cause) {
         self.mark(of_order(order));
         let entry = self.by_order.entry(of_order(order), |it| it.0 == order, |it| of_order(it.0));
         entry

@@ -30,12 +30,11 @@
 //! ```text
 //! step  new: Ada buys seat 1, Bob too       deferred: Cy's transfer, in the serial lane
 //!  1    the calls go to the seat's owner    the call and both wallets go to one worker
-//!  2    the IDs' owners announce repeats
-//!  3    Ada's purchase runs, and visits     the transfer runs, and the wallets go back
+//!  2    Ada's purchase runs, and visits     the transfer runs, and the wallets go back
 //!       wallet, promoter and ticket.
 //!       Bob's aborts: sold
-//!  4    Ada's debit aborts: announced
-//!  5    Ada's credit and ticket are left out. Bob's purchase runs again, finds the seat free and
+//!  3    Ada's debit aborts: announced
+//!  4    Ada's credit and ticket are left out. Bob's purchase runs again, finds the seat free and
 //!       would need visits of its own, so it is deferred. Nobody announces anything: the end
 //! ```
 //!

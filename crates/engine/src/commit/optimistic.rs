@@ -245,6 +245,13 @@ impl Optimistic {
 
     /// Takes in what all workers announced in the last step.
     pub(super) fn hear(&mut self, summary: &StepSummary) {
+        for &order in &summary.cancelled {
+            // Most have not run, so their chains go on. A pass finds what depends on one that has.
+            self.failures.note_alone(order, Cause::Conflict);
+            if let Some(local) = self.find(order) {
+                local.attempt.status = Status::Elsewhere;
+            }
+        }
         self.failures.note_all(&summary.failures);
         summary.end.into_iter().for_each(|order| self.end_at(order));
     }

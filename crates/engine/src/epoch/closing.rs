@@ -14,12 +14,14 @@ use crate::epoch::events::{self, Committed};
 use crate::epoch::failed_timers;
 use crate::model::application::OUT_OF_STACK;
 use crate::model::encoding::{append, read_all};
+use crate::model::expiry;
 use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
 use crate::model::map::Spans;
 use crate::model::reply::SET_ASIDE;
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::run::{CopyRequest, Footprint};
+use crate::state::Mark;
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::plan::{Exception, Hints, Started};
 use crate::step::sublanes::Sublanes;
@@ -43,12 +45,16 @@ pub(crate) enum Message<'a> {
     Timers(Started),
     /// To the owner of the request's ID: encoded [`Diagnostic`]s.
     Diagnostics(Order, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// To the owner of the root with this hash: a call has finished.
+    Mark(#[serde(with = "postcard::fixint::le")] u64, Mark),
 }
 
 /// What the offers have brought to one worker.
 pub(crate) struct Closing<'a> {
     /// The dispositions of the calls that this worker admitted.
     pub(crate) dispositions: Vec<(Order, Disposition<'a>)>,
+    /// Those of the calls that have finished at its entities, each with that entity's hash.
+    pub(crate) marks: Vec<(u64, Mark)>,
     /// Those that its entities emitted.
     pub(crate) events: Vec<Committed<'a>>,
     /// Those of the transactions whose IDs it owns, each with its sender.
@@ -73,7 +79,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         {
             attempt.status = Status::Shed;
         }
-        let Transaction { order, request, history, .. } = attempt.transaction;
+        let Transaction { order, request, expires, history, .. } = attempt.transaction;
         // An abort may rest on a prediction of the catalog, which a later step refutes. So only this offer
         // takes it for a refusal.
         let mut unrefused = None;
@@ -100,6 +106,14 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
                     summary.digest.wrapping_add(xxh3_64_with_seed(&encoded, request.short()));
                 summary.finished += 1;
                 summary.max_epochs = summary.max_epochs.max(order.age() + 1);
+                let time = cx.runner.stamp.time;
+                if !(order.is_timer() || expires.is_some_and(|it| expiry::has_passed(it, time))) {
+                    let root = attempt.transaction.root.hash();
+                    outbox.send(
+                        cx.state.owner(root),
+                        &Message::Mark(root, Mark::of(request, expires)),
+                    );
+                }
                 Disposition::Finished(&encoded)
             }
             (None, &Status::Deferred(lane)) => {
@@ -191,6 +205,7 @@ pub(crate) fn receive<'a>(
 ) -> Closing<'a> {
     let sublanes = Sublanes::divide(&summary.serial_footprints, summary.quiet);
     let mut dispositions = Vec::with_capacity(likely_messages(offers));
+    let mut marks = Vec::with_capacity(dispositions.capacity());
     let mut exceptions = Vec::from_iter(cancelled.iter().map(|order| (*order, Exception::Dropped)));
     let (mut loans, mut hints, mut events) = (Loans::default(), Hints::default(), Vec::new());
     let (mut timers, mut diagnostics) = (Started::default(), Vec::new());
@@ -204,6 +219,7 @@ pub(crate) fn receive<'a>(
             }
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
+            Message::Mark(root, mark) => marks.push((root, mark)),
             Message::Event(event) => events.push(event),
             Message::Diagnostics(order, some) => {
                 diagnostics.extend(read_all(some).map(|it| (order, from, it)));
@@ -213,6 +229,7 @@ pub(crate) fn receive<'a>(
     }
     Closing {
         dispositions,
+        marks,
         events,
         diagnostics,
         loans,

@@ -2,8 +2,7 @@
 //! once.
 //!
 //! Every request goes to the owner of its ID. The first call with an ID is admitted. Every other is
-//! *cancelled*: all workers are told, and its root drops it before anything runs. On the state that it has
-//! left, its function might never end. These
+//! *cancelled*: all workers are told to leave it out. Its root has usually [held it back](super::repeats). These
 //! later attempts, and lookups, wait for the epoch to close, and are answered from the reply that
 //! was recorded for the ID. If that reply may have been evicted, they wait for the store instead:
 //! see [`reply_lookup`](crate::epoch::reply_lookup). A request whose ID has
@@ -79,7 +78,13 @@ impl Requests {
             let (id, call) = bytes.split_at(claim.id_length as usize);
             let hash = RequestHash::of(&context.state.secret, id);
             let checked = postcard::from_bytes(call).expect("it was encoded on admission");
-            dispatch::send_call(claim.order, hash, claim.history, checked, context);
+            dispatch::send_call(
+                claim.order,
+                (hash, expiry::of(id)),
+                claim.history,
+                checked,
+                context,
+            );
             requests.push(hash.short(), id, call, claim);
         }
         requests
@@ -221,7 +226,7 @@ impl Requests {
                     reply.extend_from_slice(&admitted.fingerprint);
                     reply.extend_from_slice(answer);
                     if !has_expired {
-                        partition.record_reply(hash, id, &reply);
+                        partition.record_marked_reply(hash, id, &reply);
                     }
                     if let Some((first, others)) = admitted.waiters.split_first() {
                         self.replies.first(*first, &reply);

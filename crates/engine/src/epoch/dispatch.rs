@@ -1,14 +1,15 @@
 //! An epoch's first step.
 //!
 //! A shard's reader sends each call to the owner of its ID and to the owner of its root at once.
-//! It waits there for a step, and runs only if it is new: see
-//! [`dedup`](crate::epoch::dedup). Deferred calls come from the owners of their IDs, and the copies
+//! The one decides whether it counts ([`dedup`](crate::epoch::dedup)), and the other whether it runs
+//! ([`repeats`](crate::epoch::repeats)). Deferred calls come from the owners of their IDs, and the copies
 //! that they need from the owners of those entities.
 
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Context;
 use crate::commit::{Copy, Loans};
+use crate::model::expiry::{self, Second};
 use crate::model::request::CheckedCall;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
 use crate::run::erasure::{ERASER, Erasure};
@@ -32,6 +33,8 @@ pub(crate) enum Message<'a> {
     Arrival(#[serde(borrow)] Arrival<'a>),
     Transaction(PackedTransaction<'a>),
     Copy(Copy<'a>),
+    /// To the owner of a call's root: the call is in the serial lane, so a new one with its ID is a repeat.
+    InSerialLane(RequestHash),
 }
 
 /// What the step has brought to one worker.
@@ -40,6 +43,7 @@ pub(crate) struct Dispatched<'a> {
     pub(crate) arrivals: Vec<Arrival<'a>>,
     pub(crate) transactions: Vec<PackedTransaction<'a>>,
     pub(crate) copies: Vec<Copy<'a>>,
+    pub(crate) in_serial_lane: Vec<RequestHash>,
     pub(crate) erasures: Vec<Erasure>,
 }
 
@@ -66,7 +70,13 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
                 let (client, is_traced) =
                     (Client::of_ticket(ticket), ticket & Request::TRACED != 0);
                 let history = DeferralHistory { client, is_traced, ..DeferralHistory::default() };
-                send_call(Order::new(slot), hash, history, call.into(), cx);
+                send_call(
+                    Order::new(slot),
+                    (hash, expiry::of(id.as_bytes())),
+                    history,
+                    call.into(),
+                    cx,
+                );
                 cx.outbox.summary.has_new_calls = true;
             }
             // A check goes last, so that it finds a first attempt that is in the same epoch.
@@ -80,15 +90,18 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
 /// Sends a call to the worker that is to run it.
 pub(crate) fn send_call(
     order: Order,
-    request: RequestHash,
+    (request, expires): (RequestHash, Option<Second>),
     history: DeferralHistory,
     CheckedCall { entity, key, function, arguments }: CheckedCall,
     cx: &mut Context,
 ) {
     let function = cx.runner.catalog.find(entity, function);
     let key = cx.runner.catalog.entity(function, key);
-    let root = key.as_ref();
-    send_transaction(PackedTransaction { order, request, history, root, function, arguments }, cx);
+    let call = PackedTransaction::new((order, request), history, key.as_ref(), function, arguments);
+    if order.lane() == Lane::Serial {
+        cx.outbox.send(cx.state.owner(key.hash()), &Message::InSerialLane(request));
+    }
+    send_transaction(PackedTransaction { expires, ..call }, cx);
 }
 
 #[inline]
@@ -108,12 +121,13 @@ pub(crate) fn send_copies(loans: Loans, cx: &mut Context) {
 pub(crate) fn receive(message_batches: &[PeerBatch]) -> Dispatched<'_> {
     let calls = likely_messages(message_batches) / 2;
     let (mut arrivals, mut transactions) = (Vec::with_capacity(calls), Vec::with_capacity(calls));
-    let mut copies = Vec::new();
+    let (mut copies, mut in_serial_lane) = (Vec::new(), Vec::new());
     for (_, message) in messages(message_batches) {
         match message {
             Message::Arrival(arrival) => arrivals.push(arrival),
             Message::Transaction(packed) => transactions.push(packed),
             Message::Copy(copy) => copies.push(copy),
+            Message::InSerialLane(request) => in_serial_lane.push(request),
         }
     }
     // This sorts the keys alone, and then moves each message once.
@@ -121,5 +135,5 @@ pub(crate) fn receive(message_batches: &[PeerBatch]) -> Dispatched<'_> {
     transactions.sort_by_cached_key(|packed: &PackedTransaction| packed.order);
     let erasures = arrivals.extract_if(.., |it| it.gateway == ERASER.0.to_le_bytes());
     let erasures = erasures.filter_map(|it| Erasure::parse(it.request)).collect();
-    Dispatched { arrivals, transactions, copies, erasures }
+    Dispatched { arrivals, transactions, copies, in_serial_lane, erasures }
 }

@@ -69,7 +69,7 @@ impl Running {
     fn pack(&self) -> PackedTransaction<'_> {
         let Self { order, request, history, function, .. } = *self;
         let (root, arguments) = (self.root.as_ref(), &self.bytes[..]);
-        PackedTransaction { order, request, history, root, function, arguments }
+        PackedTransaction::new((order, request), history, root, function, arguments)
     }
 }
 

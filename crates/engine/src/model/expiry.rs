@@ -33,6 +33,15 @@ pub fn of(id: &[u8]) -> Option<Second> {
     parse(id)?.try_into().ok()
 }
 
+/// When a snapshot may drop the entry with this key, if ever.
+pub fn of_entry(key: &[u8]) -> Option<Second> {
+    match key {
+        [kind::EXPIRING, id @ ..] => of(id),
+        [kind::EXPIRING_MARKS, rest @ ..] => rest.first_chunk().copied().map(Second::from_be_bytes),
+        _ => None,
+    }
+}
+
 /// `time` is the cluster's, in microseconds.
 pub fn has_passed(second: impl Into<u64>, time: u64) -> bool {
     second.into() < first_valid_second(time)

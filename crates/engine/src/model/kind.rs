@@ -10,6 +10,9 @@ pub const VALUE_ID: u8 = b'h';
 /// Followed by a kind of reply. The value is a byte that says whether the partition knew all its IDs of that
 /// kind, and their hashes. It is written only after the store has lost replies that memory lacks.
 pub const SPARE_IDS: u8 = b'i';
+/// Followed by the hash of the value, which is a list of the marks of calls to the partition's entities. Alone, it is
+/// the key of the record of the IDs whose calls have no marks. Each is written once, and never deleted.
+pub const MARKS: u8 = b'k';
 /// Followed by an entity's key with its length, a field's ID and a key of that sorted map. The value is
 /// that entry's.
 pub const ENTRY: u8 = b'm';
@@ -23,6 +26,18 @@ pub const REPLY: u8 = b'r';
 /// Like [`REPLY`], for an ID that [expires](crate::model::expiry). It is then dropped without a
 /// tombstone.
 pub const EXPIRING: u8 = b'u';
+/// Like [`MARKS`], for the IDs that expire in one second. That comes before the hash, with its high byte first.
+pub const EXPIRING_MARKS: u8 = b'v';
+
+/// Whether no entry of this kind is ever overwritten or deleted.
+pub fn is_written_once(kind: u8) -> bool {
+    matches!(kind, REPLY | EXPIRING | MARKS | EXPIRING_MARKS)
+}
+
+/// Whether each entry of this kind is dropped [at some second](crate::expiry::of_entry).
+pub fn expires(kind: u8) -> bool {
+    matches!(kind, EXPIRING | EXPIRING_MARKS)
+}
 
 /// Whether entries of this kind are replies, of which a load reads only the hashes of the IDs.
 pub fn is_reply(kind: u8) -> bool {

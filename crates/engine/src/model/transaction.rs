@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::model::expiry::Second;
 use crate::model::key::{EntityKey, KeyRef};
 use crate::{Client, FunctionId, Invocation, Json, RequestHash};
 
@@ -107,6 +108,8 @@ pub(crate) struct DeferralHistory {
 pub(crate) struct Transaction {
     pub(crate) order: Order,
     pub(crate) request: RequestHash,
+    /// For a call, the second in which its ID expires, if it does.
+    pub(crate) expires: Option<Second>,
     pub(crate) history: DeferralHistory,
     pub(crate) root: EntityKey,
     pub(crate) function: FunctionId,
@@ -131,9 +134,10 @@ impl Transaction {
     }
 
     pub(crate) fn pack(&self) -> PackedTransaction<'_> {
-        let Self { order, request, history, function, .. } = *self;
+        let Self { order, request, expires, history, function, .. } = *self;
         let (root, arguments) = (self.root.as_ref(), &self.arguments[..]);
-        PackedTransaction { order, request, history, root, function, arguments }
+        let packed = PackedTransaction::new((order, request), history, root, function, arguments);
+        PackedTransaction { expires, ..packed }
     }
 }
 
@@ -142,6 +146,10 @@ impl Transaction {
 pub(crate) struct PackedTransaction<'a> {
     pub(crate) order: Order,
     pub(crate) request: RequestHash,
+    pub(crate) expires: Option<Second>,
+    /// The owner of its root has found that it [must not run](crate::epoch::repeats) in this epoch.
+    #[serde(skip)]
+    pub(crate) may_be_repeat: bool,
     #[serde(with = "unless_default")]
     pub(crate) history: DeferralHistory,
     #[serde(borrow)]
@@ -171,11 +179,22 @@ mod unless_default {
     }
 }
 
-impl PackedTransaction<'_> {
+impl<'a> PackedTransaction<'a> {
+    pub(crate) fn new(
+        (order, request): (Order, RequestHash),
+        history: DeferralHistory,
+        root: KeyRef<'a>,
+        function: FunctionId,
+        arguments: &'a [u8],
+    ) -> Self {
+        let (expires, may_be_repeat) = (None, false);
+        Self { order, request, expires, may_be_repeat, history, root, function, arguments }
+    }
+
     pub(crate) fn unpack(&self) -> Transaction {
-        let Self { order, request, history, root, function, arguments } = *self;
+        let Self { order, request, expires, history, root, function, arguments, .. } = *self;
         let (root, arguments) = (root.to_key(), Json::from_slice(arguments));
-        Transaction { order, request, history, root, function, arguments }
+        Transaction { order, request, expires, history, root, function, arguments }
     }
 }
 

@@ -208,7 +208,7 @@ impl Reads {
         let function = cx.runner.catalog.find(entity, function);
         let root = cx.runner.catalog.entity(function, key);
         let (order, history, root) = (Order::END, DeferralHistory::default(), root.as_ref());
-        let packed = PackedTransaction { order, request, history, root, function, arguments };
+        let packed = PackedTransaction::new((order, request), history, root, function, arguments);
         self.adopt(waiter, packed, self.budget.since)
     }
 

@@ -1,10 +1,12 @@
 //! What a partition hands to its snapshot.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde_bytes::Bytes;
 
+use super::marks::{self, Mark};
+use super::partition::{UNMARKED_KEY, Unmarked};
 use super::patch;
 use super::stream::{Stretch, Write};
 use crate::model::encoding::{append, read_all};
@@ -27,6 +29,8 @@ pub struct Changes {
     pub whole_kinds: Vec<u8>,
     pub(super) stretch: Arc<Stretch>,
     pub(super) replies: Vec<bytes::Bytes>,
+    /// The entries that the stream's marks make, in the form of `added`.
+    lists_of_marks: OnceLock<Vec<u8>>,
     /// Whole keys with their values. They count as later than the stream.
     added: Vec<u8>,
     /// Large values are shared with the state, not copied.
@@ -44,6 +48,14 @@ impl Changes {
         append(&mut self.added, &(1 + rest.len(), kind));
         self.added.extend_from_slice(rest);
         append(&mut self.added, &Some(Bytes::new(value)));
+    }
+
+    pub(super) fn put_marks(&mut self, marks: impl Iterator<Item = Mark>) {
+        marks::write_lists(marks, |key, list| self.put(key, list));
+    }
+
+    pub(super) fn put_unmarked(&mut self, unmarked: Unmarked) {
+        self.put(UNMARKED_KEY, &postcard::to_stdvec(&unmarked).expect("a vector takes any write"));
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -89,24 +101,37 @@ impl Changes {
 
     /// Of two with one key, the later counts.
     fn writes(&self) -> impl Iterator<Item = (SplitKey<'_>, Value<'_>)> {
-        let streamed = self.stretch.writes().map(|write| match write {
+        let streamed = self.stretch.writes().filter_map(|write| match write {
             Write::Row { key, old, patch } => {
-                (SplitKey { prefix: &[ENTITY], rest: key }, Value::Patched { old, patch })
+                Some((SplitKey { prefix: &[ENTITY], rest: key }, Value::Patched { old, patch }))
             }
             Write::Entry { map, key, value } => {
-                (SplitKey { prefix: map, rest: key }, Value::Whole(value))
+                Some((SplitKey { prefix: map, rest: key }, Value::Whole(value)))
             }
+            Write::Mark(_) | Write::Unmarked(_) => None,
         });
         let replies = self.replies.iter().flat_map(|some| read_all(some)).map(|(id, reply)| {
             let prefix = if expiry::reply_kind(id) == REPLY { &[REPLY] } else { &[EXPIRING] };
             (SplitKey { prefix, rest: id }, Value::Whole(Some(reply)))
         });
         let shared = self.shared.iter().map(|(key, value)| (&key[..], value.as_deref()));
-        let whole = read_all(&self.added).chain(shared).map(|(key, value)| {
+        let marks = read_all(self.lists_of_marks.get_or_init(|| self.list_marks()));
+        let whole = marks.chain(read_all(&self.added)).chain(shared).map(|(key, value)| {
             let (prefix, rest) = key.split_at(1);
             (SplitKey { prefix, rest }, Value::Whole(value))
         });
         streamed.chain(replies).chain(whole)
+    }
+
+    fn list_marks(&self) -> Vec<u8> {
+        let (mut lists, mut marks) = (Self::default(), Vec::new());
+        self.stretch.writes().for_each(|write| match write {
+            Write::Mark(mark) => marks.push(mark),
+            Write::Unmarked(unmarked) => lists.put_unmarked(unmarked),
+            Write::Row { .. } | Write::Entry { .. } => {}
+        });
+        lists.put_marks(marks.into_iter());
+        lists.added
     }
 }
 

@@ -21,6 +21,11 @@ pub(super) fn key(second: Second, hash: u64) -> u64 {
     u64::from(second) << 32 | u64::from(hash as u32)
 }
 
+/// Every lower [`key`] has expired at `time`.
+pub(super) fn first_valid_key(time: u64) -> u64 {
+    expiry::first_valid_second(time).saturating_mul(1 << 32)
+}
+
 #[derive(Default)]
 pub(super) struct ExpiringIds {
     keys: BTreeSet<u64>,
@@ -36,6 +41,10 @@ impl ExpiringIds {
 
     pub(super) fn hashes(&self) -> impl Iterator<Item = ExpiringHash> {
         self.keys.iter().map(|key| key.to_le_bytes())
+    }
+
+    pub(super) fn last_second(&self) -> Option<Second> {
+        self.keys.last().map(|key| (key >> 32) as Second)
     }
 
     pub(super) fn may_contain(&self, key: u64) -> bool {
@@ -65,7 +74,7 @@ impl ExpiringIds {
 
     /// Forgets the IDs that have expired at `time`.
     pub(super) fn expire(&mut self, time: u64) {
-        let first = expiry::first_valid_second(time).saturating_mul(1 << 32);
+        let first = first_valid_key(time);
         if self.keys.first().is_some_and(|oldest| *oldest < first) {
             self.keys = self.keys.split_off(&first);
             self.collisions.retain(|key| *key >= first);

@@ -1,5 +1,5 @@
-//! What a worker owns between epochs: for each partition its entities, the replies to its request
-//! IDs, and its transactions that are deferred to the next epoch.
+//! What a worker owns between epochs: for each partition its entities, the [marks] of the calls to them, the
+//! replies to its request IDs, and its transactions that are deferred to the next epoch.
 //!
 //! Entities and replies are written only when an epoch closes. Each write also joins the partition's
 //! change [stream], beside its before-image. So a surviving worker can return to an earlier checkpoint
@@ -15,6 +15,7 @@ mod entities;
 mod event_outbox;
 mod expiring;
 mod ids;
+pub(crate) mod marks;
 mod overflow;
 mod packed_page;
 mod partition;
@@ -31,7 +32,8 @@ mod work;
 
 pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
-pub(crate) use partition::{EntryKey, field_key, split_field_key};
+pub(crate) use marks::Mark;
+pub(crate) use partition::{EntryKey, Unmarked, field_key, split_field_key};
 pub use partition::{Partition, SavingAgain, Standby};
 pub(crate) use work::Work;
 
@@ -153,6 +155,11 @@ impl State {
     /// Prefetches the memory that says whether these request IDs are new.
     pub(crate) fn warm_ids(&self, hashes: impl Iterator<Item = u64>) {
         ids::warm(hashes.map(|hash| (&self.partition(hash).ids, ids::shorten(hash))));
+    }
+
+    /// Prefetches the memory that says whether the roots with these hashes have these marks.
+    pub(crate) fn warm_marks(&self, marks: impl Iterator<Item = (u64, Mark)>) {
+        marks::warm(marks.map(|(root, mark)| (&self.partition(root).marks, mark)));
     }
 
     /// Prefetches the memory that recording these IDs' replies will write.

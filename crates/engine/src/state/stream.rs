@@ -15,6 +15,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::{Mark, Unmarked};
 use crate::model::encoding::{append, append_bytes, read_all};
 use crate::model::prefetch::prefetch_end;
 use crate::tuning::TUNING;
@@ -38,6 +39,10 @@ pub(super) enum Record<'a> {
     Deferred(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Hashes of requests, which only the outputs of earlier releases have. They are no state.
     Seen(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// A mark that the partition did not have.
+    Mark(Mark),
+    /// Until when the partition has IDs whose calls have no marks. It comes once.
+    Unmarked(Unmarked),
 }
 
 /// What one epoch wrote on one worker. Clones share the bytes.
@@ -115,7 +120,7 @@ pub(super) fn read_part(
     (read_all(replies), read_all(records))
 }
 
-/// One partition's writes of rows and entries between two checkpoints.
+/// One partition's writes of rows, entries and marks between two checkpoints.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Stretch {
     records: Vec<u8>,
@@ -142,12 +147,19 @@ impl std::ops::Add for StretchLength {
 pub(super) enum Write<'a> {
     Row { key: &'a [u8], old: &'a [u8], patch: &'a [u8] },
     Entry { map: &'a [u8], key: &'a [u8], value: Option<&'a [u8]> },
+    Mark(Mark),
+    Unmarked(Unmarked),
 }
 
 impl Stretch {
     pub(super) fn push_row(&mut self, key: &[u8], old: &[u8], patch: &[u8]) {
         append(&mut self.records, &Record::Row(key, patch));
         append_bytes(&mut self.old_rows, old);
+    }
+
+    /// Adds a record that needs no before-image.
+    pub(super) fn push(&mut self, record: Record) {
+        append(&mut self.records, &record);
     }
 
     /// Returns the function that adds the entries of this map.
@@ -199,6 +211,8 @@ impl Stretch {
                 None
             }
             Record::Entry(key, value) => Some(Write::Entry { map, key, value }),
+            Record::Mark(mark) => Some(Write::Mark(mark)),
+            Record::Unmarked(unmarked) => Some(Write::Unmarked(unmarked)),
             _ => unreachable!("no other record is kept"),
         })
     }

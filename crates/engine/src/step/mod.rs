@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::stamp::{Epoch, Stamp};
 use crate::model::transaction::Order;
+use crate::state::Unmarked;
 use crate::step::escrow::{Grant, Totals};
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
@@ -69,8 +70,10 @@ pub struct StepSummary {
     /// Each worker sets this in the merged summary.
     #[serde(skip)]
     pub(crate) time_stands_still: bool,
-    /// New calls were sent to their roots, and must wait a step for the check of their IDs.
+    /// New calls were sent to their roots.
     pub(crate) has_new_calls: bool,
+    /// Until when any partition has IDs that no root would [recognize](crate::epoch::repeats).
+    pub(crate) unmarked: Unmarked,
     /// Some read has lost its state before, so the epoch waits another step before it runs anything.
     pub(crate) waits_for_read: bool,
     /// The entities that this epoch has in escrow.
@@ -120,6 +123,7 @@ impl StepSummary {
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
         self.has_new_calls |= other.has_new_calls;
+        self.unmarked = self.unmarked.max(other.unmarked);
         self.waits_for_read |= other.waits_for_read;
         self.grants.extend_from_slice(&other.grants);
         self.cancelled.extend(&other.cancelled);

@@ -9,7 +9,6 @@
 //! | `call ID ENTITY FUNCTION [ARGUMENT..]` | add a call to the next epoch's input |
 //! | `epoch` | run an epoch, and print what the workers send, except calls and dispositions |
 //! | `epoch checks` | the same, and count the visits that owners run |
-//! | `forget` | make the roots' owners forget which calls they have seen, as many later calls do |
 //! | `replay` | run every epoch again, with entities placed by their first letter, and print their steps |
 
 mod market;
@@ -102,6 +101,7 @@ impl Script {
                 (position, ticket, str::from_utf8(result).unwrap())
             }
             Answer::Aborted { position, code, .. } => (position, ticket, code),
+            Answer::IdReused => (Position::after(0), ticket, "the ID was used before"),
             other => panic!("{other:?}"),
         });
         for (_, ticket, reply) in replies.sorted() {
@@ -128,7 +128,7 @@ impl Script {
                 dispatch::Message::Copy(copy) => {
                     lines.push(format!("copies {} to w{to}", name(copy.key)))
                 }
-                dispatch::Message::Arrival(_) => {}
+                dispatch::Message::Arrival(_) | dispatch::Message::InSerialLane(_) => {}
             }
         }
         lines
@@ -265,6 +265,7 @@ transcripts! {
     sale
     repair
     repeat
+    reused_id
     chain
     conflict
     sublanes

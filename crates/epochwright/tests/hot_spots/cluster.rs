@@ -84,11 +84,10 @@ impl Cluster {
         ticket
     }
 
-    /// Returns the number of steps, apart from the one in which the IDs of new calls are checked.
+    /// Returns the number of steps.
     pub(crate) fn epoch(&mut self) -> u32 {
         let batch = std::mem::replace(&mut self.writer, BatchWriter::new(GatewayId(0))).finish();
         let batch = Batch::verify(batch.into()).unwrap();
-        let has_new_calls = batch.requests().next().is_some();
         let shards = vec![vec![batch]];
         let mut input = Input {
             shards,
@@ -126,7 +125,7 @@ impl Cluster {
             *count += reports.iter().map(|it| it.stats.epochs_to_finish[at]).sum::<u64>();
         }
         self.log.push((input, reports[0].digest));
-        reports[0].stats.steps - u32::from(has_new_calls)
+        reports[0].stats.steps
     }
 
     /// Runs until nothing is deferred, and checks that a replay on three workers gives the same

@@ -87,6 +87,7 @@ impl Driver {
             process.observed.lock().tick_limit_micros = tick_limit_micros(&world);
             let times = Arc::clone(&process.coordinator_times.borrow());
             self.worker.handle(self.host.now(), Event::CoordinatorTimes(times));
+            let was_running = self.worker.condition().activity == Activity::Running;
             let wake = match self.worker.advance(self.host.now()) {
                 Ok(wake) => wake,
                 Err(halt) if halt.is_refusal() => {
@@ -104,6 +105,10 @@ impl Driver {
                 return world.restart_after_crash(&process, running, crash_kind);
             }
             let ran = std::mem::take(&mut process.observed.lock().requests);
+            if was_running && view == world.log.borrow().control.view_number() {
+                let checked = ran.iter().try_for_each(|it| world.checker.borrow().ran(*it));
+                checked.unwrap_or_else(|broken| world.fail(broken));
+            }
             if world.poison.kind.get() == Kind::AfterRunning
                 && ran.contains(&self.worker.engine().request_hash(poison::ID))
             {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use epochwright_cluster::worker::{Event, LoadTicket, Loss, LostStack, Snapshot, TrimPoint};
 use epochwright_cluster::{Checkpoint, ProgressCounter, View, ViewNumber};
-use epochwright_engine::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
+use epochwright_engine::kind::{
+    DEFERRED, ENTITY, ENTRY, EXPIRING, EXPIRING_MARKS, FIELD, MARKS, OUTBOX, REPLY, VALUE_ID,
+};
 use epochwright_engine::{
     Absent, Changes, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex,
 };
@@ -17,7 +19,8 @@ use super::Host;
 use crate::log::Stream;
 use crate::scheduler::Scope;
 
-const KINDS: [u8; 8] = [DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID];
+const KINDS: [u8; 10] =
+    [DEFERRED, ENTITY, ENTRY, EXPIRING, EXPIRING_MARKS, FIELD, MARKS, OUTBOX, REPLY, VALUE_ID];
 
 /// As on a real node, a worker says that it waits for the first worker's part after this long.
 const FIRST_WORKER_WAIT: Duration = Duration::from_secs(1);

@@ -4,7 +4,9 @@ use super::Partition;
 use super::maps::EntryKey;
 use super::well_formed::is_well_formed;
 use crate::model::key::EntityKey;
-use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
+use crate::model::kind::{
+    DEFERRED, ENTITY, ENTRY, EXPIRING, EXPIRING_MARKS, FIELD, MARKS, OUTBOX, REPLY, VALUE_ID,
+};
 use crate::model::large::{Large, ValueId};
 use crate::model::row::Row;
 use crate::{Absent, Changes, FieldId, Malformed, Secret};
@@ -45,6 +47,7 @@ impl Partition {
             }
             [OUTBOX, key @ ..] => self.event_outbox.restore(key, Some(value))?,
             [REPLY | EXPIRING, id @ ..] => self.record_reply(self.hash_id(id), id, value),
+            [MARKS | EXPIRING_MARKS, ..] => self.restore_marks(key, value)?,
             // A load that has every reply needs no spare IDs.
             [crate::kind::SPARE_IDS, _] => {}
             _ => return Err(Malformed("snapshot key")),

@@ -12,7 +12,7 @@ use crate::model::large::Large;
 use crate::model::row::Row;
 use crate::state::admitted::Admitted;
 use crate::state::stream::{Part, Record, read_part};
-use crate::state::{entities, patch};
+use crate::state::{entities, marks, patch};
 use crate::tuning::TUNING;
 
 impl Partition {
@@ -50,7 +50,7 @@ impl Partition {
     /// Applies the parts of consecutive epochs. The partition must be as it was before the first.
     pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
         let (mut rows, mut entries, mut replies) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut map, mut deferred) = (&[][..], None);
+        let (mut map, mut deferred, mut marks) = (&[][..], None, Vec::new());
         for (answered, records) in parts.iter().map(|part| read_part(part)) {
             replies.extend(answered.map(|(id, reply)| (self.hash_id(id), id, reply)));
             for record in records {
@@ -64,6 +64,8 @@ impl Partition {
                     }
                     Record::Deferred(calls) => deferred = Some(calls),
                     Record::Seen(_) => {}
+                    Record::Mark(mark) => marks.push(mark),
+                    Record::Unmarked(unmarked) => self.record_unmarked(unmarked),
                 }
             }
         }
@@ -76,6 +78,10 @@ impl Partition {
         self.stretch.prefetch_end();
         self.redo_rows(&rows);
         self.redo_entries(entries);
+        for some in marks.chunks(TUNING.state.prefetch_batch) {
+            marks::warm(some.iter().map(|mark| (&self.marks, *mark)));
+            some.iter().for_each(|mark| assert!(self.add_mark(*mark), "a mark was written twice"));
+        }
         for (at, (hash, id, reply)) in replies.iter().enumerate() {
             later.get(at).inspect(|(hash, ..)| self.prefetch_reply(*hash));
             self.record_reply(*hash, id, reply);

@@ -13,7 +13,8 @@ use super::{EntryKey, Partition, field_key};
 use crate::model::expiry;
 use crate::model::key::EntityKey;
 use crate::model::kind::{
-    DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, SPARE_IDS, VALUE_ID,
+    DEFERRED, ENTITY, ENTRY, EXPIRING, EXPIRING_MARKS, FIELD, MARKS, OUTBOX, REPLY, SPARE_IDS,
+    VALUE_ID,
 };
 use crate::model::row::Row;
 use crate::{Changes, FieldId, PartitionId};
@@ -34,6 +35,8 @@ struct Progress {
     kind: u8,
     /// The entity, the field and the key in its map at which the next piece begins.
     next: (Vec<u8>, FieldId, Vec<u8>),
+    /// The place among the marks at which it begins.
+    next_marks: u64,
     /// Memory may lack large values and old replies. The older entries are then still needed.
     is_whole: bool,
 }
@@ -88,7 +91,8 @@ impl SavingAgain {
 
     fn begin(&mut self) -> Option<Progress> {
         let (partition, kind) = self.waiting.pop_first()?;
-        Some(Progress { partition, kind, next: (vec![], FieldId(0), vec![]), is_whole: true })
+        let next = (vec![], FieldId(0), vec![]);
+        Some(Progress { partition, kind, next, next_marks: 0, is_whole: true })
     }
 }
 
@@ -98,6 +102,7 @@ impl Partition {
         let before = piece.changes.bytes();
         match progress.kind {
             ENTITY | FIELD | VALUE_ID | ENTRY => return self.save_rows(progress, piece),
+            MARKS | EXPIRING_MARKS => return self.save_marks(progress, piece),
             // The other kinds take a small and bounded part of the memory.
             OUTBOX => self.event_outbox.checkpoint(&Default::default(), piece.changes),
             REPLY | EXPIRING => progress.is_whole = self.save_replies(progress.kind, piece.changes),
@@ -129,6 +134,21 @@ impl Partition {
                 }
                 save_row(&entity, &row, progress, piece)
             })
+    }
+
+    fn save_marks(&self, progress: &mut Progress, piece: &mut Piece) -> bool {
+        if let (MARKS, 0, Some(unmarked)) = (progress.kind, progress.next_marks, self.unmarked) {
+            piece.changes.put_unmarked(unmarked);
+        }
+        while *piece.room > 0 {
+            let list = self.marks.list_from(progress.kind, &mut progress.next_marks);
+            if list.is_empty() {
+                return true;
+            }
+            piece.takes(size_of_val(&list[..]));
+            piece.changes.put_marks(list.into_iter());
+        }
+        false
     }
 
     /// Returns whether memory has them all. If not, the hashes of their IDs keep the others from

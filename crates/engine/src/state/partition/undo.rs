@@ -62,6 +62,7 @@ impl Partition {
     /// Prepares the partition for an engine, in a cluster with this number of partitions.
     pub(in crate::state) fn begin(&mut self, partitions: usize, checkpoint: Epoch) {
         self.entities.index_loaded();
+        self.marks.index_loaded();
         self.ids.share_among(partitions);
         self.begin_undo(checkpoint, 0);
     }
@@ -109,6 +110,7 @@ impl Partition {
             stored.written.into_iter().for_each(|cell| cache.add(cell));
         }
         let oldest = self.undo.front().expect("an installed partition");
+        self.marks.expire(oldest.time);
         if self.expiring.len() > 0 {
             self.replies.expire(oldest.time, oldest.replies);
             self.expiring.expire(oldest.time);
@@ -168,6 +170,8 @@ impl Partition {
                     let old = old_entries.next().expect("each entry has one");
                     entries.push((EntryKey::in_map(map, key), old));
                 }
+                Write::Mark(mark) => self.marks.remove(mark),
+                Write::Unmarked(_) => self.unmarked = None,
             }
         }
         self.set_entries(entries.into_iter().rev());
