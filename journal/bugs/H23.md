@@ -12,6 +12,8 @@ worker, although it then got its first reply.
 **Cost.** That step, which added about 30% to the median latency with a network's delay, and nothing that showed on one machine. The table below has the runs.
 Each worker saves 8 MiB, each call's output five bytes, and no new call is mistaken for a repeat any more.
 
+**Since then** [marks at the root](../marks.md) have replaced that step, except for the IDs that this fix's builds and earlier ones stored.
+
 ## What came before
 
 The first fixes took that step only for a while after a load. They left K36: a much later repeat still ran. A correct function must never hang a worker, so we now pay for the step, and the filter that follows is deleted.

@@ -19,6 +19,7 @@ mod outputs;
 mod predictions;
 mod protocol;
 mod recovery;
+mod repeats;
 mod replicas;
 mod restores;
 mod save_ahead;
@@ -51,6 +52,8 @@ pub(super) const AREAS: &[Area] = &[
     deletions::AREA,
     restores::AREA,
     handovers::AREA,
+    repeats::AREA,
+    repeats::COUNTED,
     commit::AREA,
     escrow::AREA,
     predictions::AREA,
