@@ -669,7 +669,8 @@ fn copies_carry_few_values_that_are_not_read() {
 fn overwrite(cluster: &mut Cluster) -> (u32, Option<String>) {
     let epoch = cluster.engines.epoch as usize;
     let key = |n| format!("large-{}", (2 * epoch + n) % 16);
-    let (keys, size) = ([key(0), key(1)], ((3 << 20) + epoch).to_string());
+    // The repeat gives the epoch a third step, as a visit would.
+    let (keys, size) = ([key(0), key(1), key(1)], ((3 << 20) + epoch).to_string());
     let calls = keys.iter().map(|it| (format!("{epoch} {it}"), &**it, "photograph", size.clone()));
     let reports = cluster.epoch(Some(batch(calls)));
     CLOCK.set(CLOCK.get() + Duration::from_millis(50));
@@ -679,7 +680,7 @@ fn overwrite(cluster: &mut Cluster) -> (u32, Option<String>) {
 fn with_large_writes() -> Cluster {
     let mut cluster = Cluster::new(2);
     cluster.each("link", (1..=60).map(|n| (n.to_string(), n + 1)));
-    (0..8).for_each(|_| assert_eq!(overwrite(&mut cluster), (2, None)));
+    (0..8).for_each(|_| assert_eq!(overwrite(&mut cluster), (3, None)));
     cluster
 }
 
@@ -700,7 +701,7 @@ fn read_beside_large_writes(function: &str) -> Option<String> {
     send_long_read(&mut cluster, 0, function);
     (0..60).find_map(|_| {
         let (steps, reply) = overwrite(&mut cluster);
-        assert_eq!(steps, 2, "calls waited for the read");
+        assert_eq!(steps, 3, "calls waited for the read");
         reply
     })
 }
@@ -722,12 +723,12 @@ fn a_read_whose_keys_keep_changing_may_end_at_what_is_being_overwritten() {
     let mut held = Vec::new();
     let reply = (0..60).find_map(|epoch| {
         let (steps, reply) = overwrite(&mut cluster);
-        held.extend((steps != 2).then_some((epoch, steps)));
+        held.extend((steps != 3).then_some((epoch, steps)));
         reply
     });
     assert_eq!(reply.expect("no reply"), "60");
     // It waits for its state to be dropped, and then adds at most a step for each of its 64 keys.
-    assert!(matches!(held[..], [(2.., ..=66)]), "calls waited in {held:?}");
+    assert!(matches!(held[..], [(2.., ..=67)]), "calls waited in {held:?}");
     cluster.replay(3);
 }
 
@@ -738,7 +739,7 @@ fn ordinary_reads_of_what_is_being_overwritten_add_no_step() {
     for epoch in 0..24 {
         send_read(&mut cluster, epoch % 2, "wander_to_large", b"1");
         let (steps, reply) = overwrite(&mut cluster);
-        assert_eq!(steps, 2, "calls waited for a read");
+        assert_eq!(steps, 3, "calls waited for a read");
         replies += usize::from(reply.inspect(|it| assert_eq!(it, "1")).is_some());
     }
     assert!(replies >= 12, "{replies}");
@@ -761,7 +762,7 @@ fn a_stream_of_such_reads_holds_up_few_epochs() {
             send_long_read(&mut cluster, epoch % 2, "stroll_to_large");
         }
         let began = CLOCK.get();
-        if overwrite(&mut cluster).0 > 2 {
+        if overwrite(&mut cluster).0 > 3 {
             held += CLOCK.get() - began;
         }
     }

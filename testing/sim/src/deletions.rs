@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::{Checkpoint, ControlRecord, Lease, Purpose, TUNING};
+use epochwright_engine::kind::{EXPIRING_MARKS, MARKS};
 use epochwright_engine::testing::RandomApplication;
 use epochwright_engine::{Epoch, Malformed, PartitionId, Secret};
 use epochwright_snapshot::{Error, ObjectStore, ReplacedObjects, Sink, StoredEntry, decode_object};
@@ -148,14 +149,13 @@ impl<'a> Command<'a> {
 }
 
 /// These objects may have only what was live at the checkpoint of `through`, or was written later.
-fn audit(
-    world: &World,
-    through: Epoch,
-    mut allowed: BTreeSet<StoredEntry>,
-    names: &BTreeSet<String>,
-) {
+fn audit(world: &World, through: Epoch, live: BTreeSet<StoredEntry>, names: &BTreeSet<String>) {
     let ever = world.objects.ever.lock();
-    let decode = |name: &String| decode_object(name, &ever[name]).expect("nothing damages objects");
+    let mut allowed = BTreeSet::from_iter(live.into_iter().flat_map(with_marks_apart));
+    let decode = |name: &String| {
+        let entries = decode_object(name, &ever[name]).expect("nothing damages objects");
+        Vec::from_iter(entries.into_iter().flat_map(with_marks_apart))
+    };
     let epoch_of = |name: &str| name.strip_suffix(".checkpoint")?.rsplit_once('e')?.1.parse().ok();
     let ahead = world.objects.ahead.lock();
     let is_later =
@@ -171,6 +171,16 @@ fn audit(
     if deleted.any(|entry| entry.1.is_none() && !allowed.contains(&entry)) {
         world.count("purges after a deletion");
     }
+}
+
+/// Marks that are saved again come in other lists, so each counts as an entry of its own.
+fn with_marks_apart((key, value): StoredEntry) -> Vec<StoredEntry> {
+    let (head, mark_bytes, list) = match (&key[..], &value) {
+        ([MARKS, _, ..], Some(list)) => (&key[..1], 5, list),
+        ([EXPIRING_MARKS, ..], Some(list)) => (&key[..5], 4, list),
+        _ => return vec![(key, value)],
+    };
+    list.chunks(mark_bytes).map(|mark| (head.to_vec(), Some(mark.to_vec()))).collect()
 }
 
 fn stored_names(world: &World) -> BTreeSet<String> {
