@@ -6,13 +6,12 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, ensure};
 use serde_json::Value;
 
-use crate::jobs::{Job, Pool, tests_per_slot};
+use crate::jobs::{Job, Pool, quick_test_slots, quick_tests_at_once};
 
 /// The packages whose tests belong in [`Pool::Compute`].
 const CPU_BOUND: [&str; 3] = ["sim", "engine", "fuzz"];
 
-/// The slow tests, and the programs of quick ones, that a crowded machine can fail. They run last, with
-/// two slots each.
+/// The slow tests, and the programs of quick ones, that a crowded machine can fail.
 const NEED_QUIET: [&str; 6] = [
     // These count views or members, and the cluster relieves a worker that is slower than the others.
     "chaos::",
@@ -58,27 +57,32 @@ pub(crate) fn build(targets: &str) -> anyhow::Result<Vec<TestProgram>> {
 }
 
 impl TestProgram {
-    fn pool(&self) -> Pool {
-        let is_cpu_bound = self.source.split(['/', '-']).any(|word| CPU_BOUND.contains(&word));
-        if is_cpu_bound { Pool::Compute } else { Pool::Timed }
+    /// `subject` is a test's name or the program's source.
+    fn pool(&self, subject: &str) -> Pool {
+        if self.source.split(['/', '-']).any(|word| CPU_BOUND.contains(&word)) {
+            Pool::Compute
+        } else if NEED_QUIET.iter().any(|start| subject.starts_with(start)) {
+            Pool::Quiet
+        } else {
+            Pool::Timed
+        }
     }
 
-    /// `subject` is a test's name or the program's source.
-    fn job(&self, name: String, subject: &str) -> Job {
-        let mut job = Job::new(name, self.pool(), &self.program);
-        if NEED_QUIET.iter().any(|start| subject.starts_with(start)) {
-            job = job.taking(2);
-            job.needs_quiet = true;
-        }
+    fn job(&self, name: String, pool: Pool) -> Job {
+        let mut job = Job::new(name, pool, &self.program);
         job.command.current_dir(&self.folder);
-        if self.pool() == Pool::Timed {
-            job.command.args(["--test-threads", &tests_per_slot()]);
-        }
         job
     }
 
     pub(crate) fn quick_tests(&self) -> Job {
-        self.job(self.source.clone(), &self.source)
+        let pool = self.pool(&self.source);
+        let job = self.job(self.source.clone(), pool);
+        let threads = format!("--test-threads {}", quick_tests_at_once());
+        match pool {
+            Pool::Timed => job.with(&threads).taking(quick_test_slots()),
+            Pool::Quiet => job.with(&threads),
+            _ => job,
+        }
     }
 
     /// A job for each ignored test, so that no slot idles while a program's last test runs.
@@ -87,7 +91,7 @@ impl TestProgram {
         ensure!(listed.status.success(), "cannot list the tests of {}", self.source);
         let listed = String::from_utf8(listed.stdout)?;
         let job = |test: &str| {
-            let job = self.job(format!("slow {} {test}", self.source), test);
+            let job = self.job(format!("slow {} {test}", self.source), self.pool(test));
             job.with("--ignored --exact").with(test)
         };
         Ok(listed.lines().filter_map(|line| line.strip_suffix(": test")).map(job).collect())

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::Context;
 
-use crate::jobs::{self, Job, Pool, tests_per_slot};
+use crate::jobs::{self, Job, Pool, quick_test_slots, quick_tests_at_once};
 use crate::programs::{self, TestProgram};
 use crate::run;
 
@@ -67,7 +67,8 @@ pub(crate) fn jobs(programs: &[TestProgram], quick: bool) -> anyhow::Result<Vec<
     };
 
     // A file's tests share clusters, so they stay together and in order.
-    let mut pytest = job("python", &format!("pytest -n {} --dist loadfile", tests_per_slot()))?;
+    let pytest = format!("pytest -n {} --dist loadfile", quick_tests_at_once());
+    let mut pytest = job("python", &pytest)?.taking(quick_test_slots());
     pytest.command.args(if quick { ["-m", "not slow"] } else { ["--durations", "10"] });
     let mut all = vec![installation()?, pytest];
     if !quick {

@@ -1,7 +1,7 @@
 //! What `cargo xtask test` runs, and in which order.
 
 use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use epochwright_infra::{ceph, kafka, tools};
@@ -49,16 +49,25 @@ impl Suite {
                 println!("\nThis run will fail, because {error:#}\n");
             }
         }
-        let mut all = self.prepare()?;
-        let preparing = started.elapsed();
-        if !self.only.is_empty() {
-            jobs::keep(&mut all, |name| self.only.iter().any(|text| name.contains(text)));
-            ensure!(!all.is_empty(), "no job has such a name");
-        }
-        all.sort_by_key(|job| ORDER.iter().take_while(|it| !job.name.starts_with(**it)).count());
-        let result = jobs::run(all);
+        let lints = self.chosen(lints()?);
+        let (has_lints, mut preparing) = (!lints.is_empty(), Duration::ZERO);
+        let result = jobs::run_beside(lints, || {
+            let all = self.chosen(self.prepare()?);
+            preparing = started.elapsed();
+            ensure!(has_lints || !all.is_empty(), "no job has such a name");
+            Ok(all)
+        });
         println!("\nIt took {:.0?}, with {preparing:.0?} to build the tests.", started.elapsed());
         result.inspect(|()| println!("All checks passed."))
+    }
+
+    /// Those that were asked for, in the order in which they should start.
+    fn chosen(&self, mut all: Vec<Job>) -> Vec<Job> {
+        if !self.only.is_empty() {
+            jobs::keep(&mut all, |name| self.only.iter().any(|text| name.contains(text)));
+        }
+        all.sort_by_key(|job| ORDER.iter().take_while(|it| !job.name.starts_with(**it)).count());
+        all
     }
 
     /// Builds and installs what the jobs share, and returns them.
@@ -70,41 +79,48 @@ impl Suite {
         // Otherwise the first tests' own syncs would wait behind the gigabytes that the build wrote.
         nix::unistd::sync();
 
-        let xtask = std::env::current_exe()?;
-        let task = |pool, name| {
-            Job::new(format!("xtask {name}"), pool, &xtask).with("--prepared").with(name)
-        };
-        let cargo = |pool, line| Job::new(format!("cargo {line}"), pool, "cargo").with(line);
-        let mut all = vec![
-            cargo(Pool::Cargo, "clippy --workspace --all-targets --locked -- -D warnings"),
-            cargo(Pool::Cargo, "test --workspace --locked --no-fail-fast --doc"),
-        ];
+        let mut all = vec![cargo(Pool::Cargo, "test --workspace --locked --no-fail-fast --doc")];
         all.extend(checks_of_text()?);
         all.extend(python::jobs(&programs, self.quick)?);
         all.extend(programs.iter().map(|program| program.quick_tests()));
         if !self.quick {
             all.extend([
-                task(Pool::Timed, "deploy"),
-                task(Pool::Timed, "typescript"),
-                task(Pool::Timed, "known-bugs").taking(known_bugs::AT_ONCE).after(python::INSTALL),
-                task(Pool::Cargo, "packages"),
-                task(Pool::Cargo, "tutorial").after(python::INSTALL),
+                task(Pool::Timed, "deploy")?,
+                task(Pool::Timed, "typescript")?,
+                task(Pool::Timed, "known-bugs")?.taking(known_bugs::AT_ONCE).after(python::INSTALL),
+                task(Pool::Cargo, "packages")?,
+                task(Pool::Cargo, "tutorial")?.after(python::INSTALL),
             ]);
             for program in &programs {
                 all.extend(program.slow_tests()?);
             }
         }
-        all.push(task(Pool::Cargo, "product"));
         Ok(all)
     }
 }
 
+fn task(pool: Pool, name: &str) -> anyhow::Result<Job> {
+    let job = Job::new(format!("xtask {name}"), pool, std::env::current_exe()?);
+    Ok(job.with("--prepared").with(name))
+}
+
+fn cargo(pool: Pool, line: &str) -> Job {
+    Job::new(format!("cargo {line}"), pool, "cargo").with(line)
+}
+
+/// These share little with the build of the tests, and use the cores that it leaves.
+fn lints() -> anyhow::Result<Vec<Job>> {
+    let clippy = cargo(Pool::Lints, "clippy --workspace --all-targets --locked -- -D warnings");
+    let mut all = vec![clippy, task(Pool::Lints, "product")?];
+    for job in &mut all {
+        job.command.env("CARGO_TARGET_DIR", crate::target_dir()?.join("lints"));
+    }
+    Ok(all)
+}
+
 /// The jobs that need no build, and take seconds.
 fn checks_of_text() -> anyhow::Result<Vec<Job>> {
-    Ok(vec![
-        Job::new("cargo fmt --all --check", Pool::Timed, "cargo").with("fmt --all --check"),
-        Job::new("xtask links", Pool::Timed, std::env::current_exe()?).with("--prepared links"),
-    ])
+    Ok(vec![cargo(Pool::Timed, "fmt --all --check"), task(Pool::Timed, "links")?])
 }
 
 fn install_tools() -> anyhow::Result<()> {

@@ -1,0 +1,215 @@
+//! Runs commands side by side, and reports on all of them at the end.
+//!
+//! Most tests wait, a few compute, and builds hold cargo's lock. Each kind has a [`Pool`] of its
+//! own, so that they all overlap, and the kernel keeps the others out of the way of the tests that
+//! have deadlines. See journal/test-time.md.
+
+mod pool;
+mod report;
+
+use std::ffi::OsStr;
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use nix::unistd::{Pid, SysconfVar, sysconf};
+
+pub(crate) use self::pool::{Pool, quick_test_slots, quick_tests_at_once};
+use self::report::{Failure, Outcome};
+
+/// A command whose output is shown when it ends.
+pub(crate) struct Job {
+    pub(crate) name: String,
+    pub(crate) command: Command,
+    pool: Pool,
+    slots: usize,
+    after: Option<&'static str>,
+}
+
+impl Job {
+    pub(crate) fn new(name: impl Into<String>, pool: Pool, program: impl AsRef<OsStr>) -> Self {
+        let job =
+            Self { name: name.into(), command: Command::new(program), pool, slots: 1, after: None };
+        // A machine that has no cores to set aside is quiet while no other test runs.
+        if pool.slots() == 0 { Self { pool: Pool::Timed, ..job }.taking(usize::MAX) } else { job }
+    }
+
+    /// Adds these words as arguments.
+    pub(crate) fn with(mut self, words: &str) -> Self {
+        self.command.args(words.split(' '));
+        self
+    }
+
+    /// It takes at least this many slots, or all that its pool has.
+    pub(crate) fn taking(self, slots: usize) -> Self {
+        Self { slots: slots.clamp(self.slots, self.pool.slots()), ..self }
+    }
+
+    /// It starts only when the job with this name has ended, whether or not that passed.
+    pub(crate) fn after(self, name: &'static str) -> Self {
+        Self { after: Some(name), ..self }
+    }
+
+    /// Returns its CPU time too.
+    fn run(&self, slot: usize) -> anyhow::Result<(Duration, Option<Failure>)> {
+        let mut command = self.pool.command(slot, self.command.get_program());
+        command.args(self.command.get_args());
+        command.envs(self.command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command.current_dir(self.command.get_current_dir().unwrap_or(".".as_ref()));
+        let (started, log) = (Instant::now(), tempfile::NamedTempFile::new()?);
+        let file = log.as_file();
+        command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file.try_clone()?);
+        println!("--- {}", self.name);
+        let mut child = crate::without_cargo_variables(&mut command).spawn()?;
+        let cpu = cpu_time_at_exit(child.id())?;
+        let status = child.wait()?;
+        let mut output = std::io::stdout().lock();
+        writeln!(output, "\n=== {}: {status} after {:.0?}", self.name, started.elapsed())?;
+        let printed = std::fs::read(log.path())?;
+        output.write_all(&printed)?;
+        Ok((cpu, Failure::of_exit(status, &String::from_utf8_lossy(&printed))))
+    }
+}
+
+/// Waits until this child has ended, and leaves it to be reaped.
+fn cpu_time_at_exit(child: u32) -> anyhow::Result<Duration> {
+    let pid = Pid::from_raw(child.try_into()?);
+    waitid(Id::Pid(pid), WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)?;
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    // Fields 14 to 17 are its own and its children's time, in user and kernel mode.
+    let fields = stat.rsplit(") ").next().unwrap_or_default().split(' ').skip(11).take(4);
+    let ticks: f64 = fields.map(str::parse::<f64>).sum::<Result<_, _>>()?;
+    let per_second = sysconf(SysconfVar::CLK_TCK)?.context("the clock has no ticks")?;
+    Ok(Duration::from_secs_f64(ticks / per_second as f64))
+}
+
+/// Keeps the jobs whose names are chosen, and those that they wait for.
+pub(crate) fn keep(jobs: &mut Vec<Job>, is_chosen: impl Fn(&str) -> bool) {
+    let chosen = jobs.iter().filter(|job| is_chosen(&job.name));
+    let awaited = Vec::from_iter(chosen.filter_map(|job| job.after));
+    jobs.retain(|job| is_chosen(&job.name) || awaited.contains(&job.name.as_str()));
+}
+
+/// Runs all the jobs, even if some fail. In each pool, those that are ready start in order.
+pub(crate) fn run(jobs: Vec<Job>) -> anyhow::Result<()> {
+    report::conclude(schedule(jobs, Instant::now()))
+}
+
+/// Runs `first` beside `prepare`, and beside the jobs that it returns. Those two lists share no pool.
+pub(crate) fn run_beside(
+    first: Vec<Job>,
+    prepare: impl FnOnce() -> anyhow::Result<Vec<Job>>,
+) -> anyhow::Result<()> {
+    let began = Instant::now();
+    let first = std::thread::spawn(move || schedule(first, began));
+    let others = prepare().map(|jobs| schedule(jobs, began));
+    let mut outcomes = first.join().expect("scheduling does not panic");
+    outcomes.extend(others?);
+    report::conclude(outcomes)
+}
+
+fn schedule(mut waiting: Vec<Job>, began: Instant) -> Vec<Outcome> {
+    let (sender, endings) = mpsc::channel();
+    let mut taken: [Vec<usize>; Pool::COUNT] = Default::default();
+    let mut ended = Vec::<Outcome>::new();
+    loop {
+        // A job that does not fit closes its pool, or smaller ones would pass it for ever.
+        let (mut is_closed, mut places) = ([false; Pool::COUNT], Vec::new());
+        let can_start = |job: &mut Job| {
+            let pool = job.pool as usize;
+            if job.after.is_some_and(|name| ended.iter().all(|it| it.name != name)) {
+                return false;
+            }
+            let free = (0..job.pool.slots()).filter(|slot| !taken[pool].contains(slot));
+            let slots = Vec::from_iter(free.take(job.slots));
+            is_closed[pool] |= slots.len() < job.slots;
+            if !is_closed[pool] {
+                taken[pool].extend(&slots);
+                places.push(slots);
+            }
+            !is_closed[pool]
+        };
+        let starting = Vec::from_iter(waiting.extract_if(.., can_start));
+        for (job, slots) in starting.into_iter().zip(places) {
+            let (sender, start) = (sender.clone(), began.elapsed());
+            std::thread::spawn(move || {
+                let (cpu, failure) = job.run(slots[0]).unwrap_or_else(|error| {
+                    (Duration::ZERO, Some(Failure::without_output(format!("{error:#}"))))
+                });
+                let time = began.elapsed() - start;
+                let outcome = Outcome { name: job.name, start, time, cpu, failure };
+                let _ = sender.send((job.pool, slots, outcome));
+            });
+        }
+        if taken.iter().all(Vec::is_empty) {
+            break;
+        }
+        let (pool, slots, outcome) = endings.recv().expect("we hold a sender");
+        taken[pool as usize].retain(|slot| !slots.contains(slot));
+        ended.push(outcome);
+    }
+    ended.extend(waiting.into_iter().map(|job| Outcome {
+        name: job.name,
+        start: began.elapsed(),
+        time: Duration::ZERO,
+        cpu: Duration::ZERO,
+        failure: Some(Failure::without_output("never ran".into())),
+    }));
+    ended
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_stops_nothing_and_no_job_is_dropped_silently() {
+        let dir = tempfile::tempdir().unwrap();
+        let job = |name: &str, pool, script: &str| {
+            let mut job = Job::new(name, pool, "sh");
+            job.command.args(["-c", script]).current_dir(&dir);
+            job
+        };
+        let jobs = vec![
+            job("last", Pool::Timed, "echo 3 >> order").taking(1000).after("next"),
+            job("meant to fail", Pool::Cargo, "sleep 0.2; echo 1 >> order; exit 7"),
+            job("next", Pool::Cargo, "sleep 0.1; echo 2 >> order"),
+            job("orphan", Pool::Compute, "true").after("nothing"),
+        ];
+        let failures = run(jobs).unwrap_err().to_string();
+        let details = "these jobs failed:\norphan: never ran\nmeant to fail: exit status: 7\n\n";
+        assert_eq!(failures, format!("{details}In short, these failed:\norphan\nmeant to fail"));
+        assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "1\n2\n3\n");
+    }
+
+    /// Either on cores of its own, or at another time.
+    #[test]
+    fn a_quiet_job_shares_no_core_with_another_test() {
+        let dir = tempfile::tempdir().unwrap();
+        let job = |name: &str, pool| {
+            let cores = "python3 -c 'import os; print(*os.sched_getaffinity(0), sep=\"\\n\")'";
+            let script = format!("set -e; mine=$({cores}); mkdir $mine; sleep 1; rmdir $mine");
+            let mut job = Job::new(name, pool, "sh");
+            job.command.args(["-c", &script]).current_dir(&dir);
+            job
+        };
+        run(vec![job("a", Pool::Quiet), job("b", Pool::Timed), job("c", Pool::Quiet)]).unwrap();
+    }
+
+    #[test]
+    fn the_error_repeats_why_a_job_failed_and_ends_with_its_failed_tests() {
+        let mut job = Job::new("meant to fail", Pool::Cargo, "sh");
+        let tests = "echo 'test a::b ... FAILED'; echo 'test c ... ok'; echo 'FAILED d.py::e'";
+        let frames = "yes '  12: main\n        at src/main.rs:3' | head -140";
+        let script = format!("{tests}; seq 100; echo the cause >&2; {frames}; exit 1");
+        job.command.args(["-c", &script]);
+        let failure = run(vec![job]).unwrap_err().to_string();
+        let (details, names) = failure.split_once("\n\nIn short, these failed:").unwrap();
+        assert!(details.ends_with("\n    100\n    the cause"), "{failure}");
+        assert_eq!(details.lines().count(), 62);
+        assert_eq!(names, "\nmeant to fail\n    a::b\n    FAILED d.py::e");
+    }
+}
