@@ -49,12 +49,12 @@ impl Suite {
                 println!("\nThis run will fail, because {error:#}\n");
             }
         }
-        let lints = self.chosen(lints()?);
-        let (has_lints, mut preparing) = (!lints.is_empty(), Duration::ZERO);
-        let result = jobs::run_beside(lints, || {
+        let apart = self.chosen(self.other_builds()?);
+        let (has_any, mut preparing) = (!apart.is_empty(), Duration::ZERO);
+        let result = jobs::run_beside(apart, || {
             let all = self.chosen(self.prepare()?);
             preparing = started.elapsed();
-            ensure!(has_lints || !all.is_empty(), "no job has such a name");
+            ensure!(has_any || !all.is_empty(), "no job has such a name");
             Ok(all)
         });
         println!("\nIt took {:.0?}, with {preparing:.0?} to build the tests.", started.elapsed());
@@ -68,6 +68,21 @@ impl Suite {
         }
         all.sort_by_key(|job| ORDER.iter().take_while(|it| !job.name.starts_with(**it)).count());
         all
+    }
+
+    /// These share little with the build of the tests, and use the cores that it leaves.
+    fn other_builds(&self) -> anyhow::Result<Vec<Job>> {
+        let clippy = "clippy --workspace --all-targets --locked -- -D warnings";
+        let mut all = vec![("clippy", cargo(Pool::Apart, clippy))];
+        for name in ["product"].into_iter().chain((!self.quick).then_some("packages")) {
+            all.push((name, task(Pool::Apart, name)?));
+        }
+        let target = crate::target_dir()?;
+        let in_own_folder = |(name, mut job): (&str, Job)| {
+            job.command.env("CARGO_TARGET_DIR", target.join("apart").join(name));
+            job
+        };
+        Ok(all.into_iter().map(in_own_folder).collect())
     }
 
     /// Builds and installs what the jobs share, and returns them.
@@ -88,7 +103,6 @@ impl Suite {
                 task(Pool::Timed, "deploy")?,
                 task(Pool::Timed, "typescript")?,
                 task(Pool::Timed, "known-bugs")?.taking(known_bugs::AT_ONCE).after(python::INSTALL),
-                task(Pool::Cargo, "packages")?,
                 task(Pool::Cargo, "tutorial")?.after(python::INSTALL),
             ]);
             for program in &programs {
@@ -106,16 +120,6 @@ fn task(pool: Pool, name: &str) -> anyhow::Result<Job> {
 
 fn cargo(pool: Pool, line: &str) -> Job {
     Job::new(format!("cargo {line}"), pool, "cargo").with(line)
-}
-
-/// These share little with the build of the tests, and use the cores that it leaves.
-fn lints() -> anyhow::Result<Vec<Job>> {
-    let clippy = cargo(Pool::Lints, "clippy --workspace --all-targets --locked -- -D warnings");
-    let mut all = vec![clippy, task(Pool::Lints, "product")?];
-    for job in &mut all {
-        job.command.env("CARGO_TARGET_DIR", crate::target_dir()?.join("lints"));
-    }
-    Ok(all)
 }
 
 /// The jobs that need no build, and take seconds.

@@ -188,10 +188,15 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
         [0..1550, CONTENDED..CONTENDED + 620, COUNTING..COUNTING + 1550, DIVIDED..DIVIDED + 1550];
     let seeds = seeds.into_iter().chain(std::iter::once(TINY..TINY + 1550));
-    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 930).chain(MAPS..MAPS + 930)
-    {
-        check_against_oracle(&record(seed, 1 + seed as u16 % 8), seed);
-    }
+    let seeds = seeds.flatten().chain(DELETING..DELETING + 930).chain(MAPS..MAPS + 930);
+    const THREADS: usize = 8;
+    std::thread::scope(|threads| {
+        for first in 0..THREADS {
+            let share = seeds.clone().skip(first).step_by(THREADS);
+            let check = |seed| check_against_oracle(&record(seed, 1 + seed as u16 % 8), seed);
+            threads.spawn(move || share.for_each(check));
+        }
+    });
 }
 
 /// A replay has nothing in escrow, so it also shows that the digest does not depend on that.

@@ -54,8 +54,8 @@ impl Job {
     }
 
     /// Returns its CPU time too.
-    fn run(&self, slot: usize) -> anyhow::Result<(Duration, Option<Failure>)> {
-        let mut command = self.pool.command(slot, self.command.get_program());
+    fn run(&self) -> anyhow::Result<(Duration, Option<Failure>)> {
+        let mut command = self.pool.command(self.command.get_program());
         command.args(self.command.get_args());
         command.envs(self.command.get_envs().filter_map(|(name, value)| Some((name, value?))));
         command.current_dir(self.command.get_current_dir().unwrap_or(".".as_ref()));
@@ -113,42 +113,37 @@ pub(crate) fn run_beside(
 
 fn schedule(mut waiting: Vec<Job>, began: Instant) -> Vec<Outcome> {
     let (sender, endings) = mpsc::channel();
-    let mut taken: [Vec<usize>; Pool::COUNT] = Default::default();
-    let mut ended = Vec::<Outcome>::new();
+    let (mut ended, mut taken) = (Vec::<Outcome>::new(), [0; Pool::COUNT]);
     loop {
         // A job that does not fit closes its pool, or smaller ones would pass it for ever.
-        let (mut is_closed, mut places) = ([false; Pool::COUNT], Vec::new());
+        let mut is_closed = [false; Pool::COUNT];
         let can_start = |job: &mut Job| {
             let pool = job.pool as usize;
             if job.after.is_some_and(|name| ended.iter().all(|it| it.name != name)) {
                 return false;
             }
-            let free = (0..job.pool.slots()).filter(|slot| !taken[pool].contains(slot));
-            let slots = Vec::from_iter(free.take(job.slots));
-            is_closed[pool] |= slots.len() < job.slots;
+            is_closed[pool] |= taken[pool] + job.slots > job.pool.slots();
             if !is_closed[pool] {
-                taken[pool].extend(&slots);
-                places.push(slots);
+                taken[pool] += job.slots;
             }
             !is_closed[pool]
         };
-        let starting = Vec::from_iter(waiting.extract_if(.., can_start));
-        for (job, slots) in starting.into_iter().zip(places) {
+        for job in waiting.extract_if(.., can_start) {
             let (sender, start) = (sender.clone(), began.elapsed());
             std::thread::spawn(move || {
-                let (cpu, failure) = job.run(slots[0]).unwrap_or_else(|error| {
+                let (cpu, failure) = job.run().unwrap_or_else(|error| {
                     (Duration::ZERO, Some(Failure::without_output(format!("{error:#}"))))
                 });
                 let time = began.elapsed() - start;
                 let outcome = Outcome { name: job.name, start, time, cpu, failure };
-                let _ = sender.send((job.pool, slots, outcome));
+                let _ = sender.send((job.pool, job.slots, outcome));
             });
         }
-        if taken.iter().all(Vec::is_empty) {
+        if taken == [0; Pool::COUNT] {
             break;
         }
         let (pool, slots, outcome) = endings.recv().expect("we hold a sender");
-        taken[pool as usize].retain(|slot| !slots.contains(slot));
+        taken[pool as usize] -= slots;
         ended.push(outcome);
     }
     ended.extend(waiting.into_iter().map(|job| Outcome {
@@ -185,18 +180,21 @@ mod tests {
         assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "1\n2\n3\n");
     }
 
-    /// Either on cores of its own, or at another time.
+    /// A machine that cannot spare any runs the two one after the other.
     #[test]
-    fn a_quiet_job_shares_no_core_with_another_test() {
+    fn other_tests_leave_some_cores_to_a_quiet_job() {
         let dir = tempfile::tempdir().unwrap();
         let job = |name: &str, pool| {
-            let cores = "python3 -c 'import os; print(*os.sched_getaffinity(0), sep=\"\\n\")'";
-            let script = format!("set -e; mine=$({cores}); mkdir $mine; sleep 1; rmdir $mine");
+            let script = format!("(nproc; sleep 1; nproc) | sed -u 's/^/{name} /' >> cores");
             let mut job = Job::new(name, pool, "sh");
             job.command.args(["-c", &script]).current_dir(&dir);
             job
         };
-        run(vec![job("a", Pool::Quiet), job("b", Pool::Timed), job("c", Pool::Quiet)]).unwrap();
+        run(vec![job("quiet", Pool::Quiet), job("timed", Pool::Timed)]).unwrap();
+        let lines = std::fs::read_to_string(dir.path().join("cores")).unwrap();
+        let cores = |name| lines.lines().find_map(|it| it.strip_prefix(name)?.parse::<u32>().ok());
+        let took_turns = lines.lines().take(2).all(|line| line.starts_with("quiet"));
+        assert!(took_turns || cores("timed ").unwrap() < cores("quiet ").unwrap(), "{lines}");
     }
 
     #[test]

@@ -9,8 +9,8 @@ use nix::unistd::Pid;
 /// Most tests with deadlines start a small cluster and then wait. With this many cores each, its
 /// failure detectors do not fire.
 const CORES_PER_SLOT: usize = 2;
-/// A job of [`Pool::Quiet`] shares these with no other test that has deadlines.
-const CORES_PER_QUIET_SLOT: usize = 6;
+/// For each slot of [`Pool::Quiet`], the other tests with deadlines keep off this many cores.
+const CORES_PER_QUIET_SLOT: usize = 5;
 /// There is one such slot for this many cores of the machine.
 const MACHINE_PER_QUIET_SLOT: usize = 16;
 /// How many quick tests of one program run at once, and how many of those count as one slot.
@@ -25,8 +25,8 @@ pub(crate) enum Pool {
     Quiet,
     /// Jobs that run cargo in the tests' folder, where it builds one thing at a time.
     Cargo,
-    /// Jobs that run cargo in a folder for lints, so that they wait for no build.
-    Lints,
+    /// Jobs that run cargo in a folder of their own, and so wait for no other build.
+    Apart,
     /// Tests that keep cores busy, and have no deadlines.
     Compute,
 }
@@ -38,30 +38,22 @@ impl Pool {
         match self {
             Self::Timed => (shared_cores().len() / CORES_PER_SLOT).max(1),
             Self::Quiet => cores().len() / MACHINE_PER_QUIET_SLOT,
-            Self::Cargo | Self::Lints => 1,
-            Self::Compute => (cores().len() / 8).max(1),
+            Self::Cargo => 1,
+            Self::Apart | Self::Compute => (cores().len() / 8).max(1),
         }
     }
 
-    /// A command that runs `program` in this pool's `slot`.
-    pub(super) fn command(self, slot: usize, program: &OsStr) -> Command {
-        let on = |cores: &[usize]| {
-            let list = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
-            let mut command = Command::new("taskset");
-            command.args(["--cpu-list", &list]);
-            command
-        };
-        let mut command = match self {
-            Self::Timed => on(&shared_cores()),
-            Self::Quiet => on(&cores()[slot * CORES_PER_QUIET_SLOT..][..CORES_PER_QUIET_SLOT]),
+    /// A command that runs `program` as this pool's jobs run.
+    pub(super) fn command(self, program: &OsStr) -> Command {
+        let shared = Vec::from_iter(shared_cores().iter().map(usize::to_string)).join(",");
+        let [wrapper, options @ ..] = match self {
+            Self::Quiet => return Command::new(program),
+            Self::Timed => ["taskset", "--cpu-list", &shared],
             // The kernel counts a core with only such work as idle, and takes it away at once.
-            Self::Cargo | Self::Lints | Self::Compute => {
-                let mut command = Command::new("chrt");
-                command.args(["--idle", "0"]);
-                command
-            }
+            Self::Cargo | Self::Apart | Self::Compute => ["chrt", "--idle", "0"],
         };
-        command.arg(program);
+        let mut command = Command::new(wrapper);
+        command.args(options).arg(program);
         command
     }
 }

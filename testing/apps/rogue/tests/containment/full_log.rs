@@ -41,12 +41,15 @@ fn on_small_disks(rig: &Rig, ports: Range<u16>) -> Vec<Started> {
 }
 
 /// This stands for the idle cuts of a long outage. A replica may still be freeing what was trimmed before it.
-fn leave_13_mib(log: &Path) {
+/// Returns whether it is done. The log counts such cuts as they come, so this takes at most 4 MiB between its looks.
+fn leave_13_mib(log: &Path) -> bool {
     let usage = String::from_utf8(Command::new("du").arg("-sb").arg(log).output().unwrap().stdout);
     let used: usize = usage.unwrap().split('\t').next().unwrap().parse().unwrap();
     assert!(used < 60 << 20, "the log has taken its reserve");
     let mut ballast = File::options().create(true).append(true).open(log.join("ballast")).unwrap();
-    ballast.write_all(&vec![0; (51_usize << 20).saturating_sub(used)]).unwrap();
+    let missing = (51_usize << 20).saturating_sub(used);
+    ballast.write_all(&vec![0; missing.min(4 << 20)]).unwrap();
+    missing <= 4 << 20
 }
 
 #[test]
@@ -75,10 +78,11 @@ fn outlast_an_outage(servers: u16) {
 
     let epoch = || rig.client.status()?["epoch"].as_u64();
     eventually("epochs to stop", || {
-        (0..servers).for_each(|number| leave_13_mib(&rig.path(&format!("disk-{number}/log"))));
-        let before = epoch()?;
+        let disks = (0..servers).map(|number| rig.path(&format!("disk-{number}/log")));
+        let unfinished = disks.filter(|log| !leave_13_mib(log)).count();
+        let before = epoch();
         sleep(Duration::from_secs(3));
-        (epoch()? == before).then_some(())
+        (unfinished == 0 && epoch()? == before?).then_some(())
     });
 
     fs::remove_file(rig.path("store")).unwrap();
