@@ -59,6 +59,11 @@ impl Room {
         self.free < self.reserve + MAX_RECORD_BYTES as u64
     }
 
+    /// Whether the journal may keep files that it does not need yet.
+    pub(super) fn is_ample(self) -> bool {
+        self.free >= 2 * TUNING.replica.reserve_bytes
+    }
+
     /// The size at which the journal starts a new segment.
     pub(super) fn segment_bytes(self) -> u64 {
         let tuning = &TUNING.replica;

@@ -4,10 +4,13 @@
 //! corrupt last acknowledged record would look the same. The header is rewritten after each sync
 //! and becomes durable with the next sync, so after a power cut it can be one group behind, but
 //! never ahead. It fits in a sector, which disks write atomically.
+//!
+//! A file that is [used again](super::replica) has old bytes after its records. Each write to it ends with zeros,
+//! which are no frame.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -23,6 +26,9 @@ use crate::tuning::TUNING;
 use crate::{LogError, Offset};
 
 const UNFINISHED_COPY: &str = "copy";
+const END_MARK: [u8; frame::HEADER_BYTES] = [0; _];
+/// To write part of a page that is not cached, the kernel would first read it.
+const PAGE_BYTES: u64 = 4096;
 
 /// What a recovery does about acknowledged records of which the file has nothing, or only zeros.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,6 +42,8 @@ pub(super) enum Gaps {
 pub(super) struct Segment {
     pub(super) file: Arc<File>,
     pub(super) base: Offset,
+    /// Up to where the file may have bytes of its earlier use.
+    old_length: u64,
     /// Where in the file each record starts, and where the last one ends.
     positions: Vec<u64>,
     /// The offsets of lost records, in order.
@@ -73,13 +81,42 @@ impl Segment {
         confirm(&file, &path, base)?;
         file.sync_all()?;
         sync_parent(&path)?;
-        Ok(Segment {
-            file: Arc::new(file),
-            base,
-            positions: vec![frame::HEADER_BYTES as u64],
-            gaps: Vec::new(),
-            bare: BTreeMap::new(),
-        })
+        Ok(Segment::empty(Arc::new(file), base))
+    }
+
+    /// Like [`create`](Self::create), in the file of the segment `spare`, whose records are all trimmed.
+    pub(super) fn reuse(folder: &LogPath, spare: Offset, base: Offset) -> io::Result<Segment> {
+        assert!(spare < base, "its old records would pass for new ones");
+        let (old, path) = (Segment::path(folder, spare), Segment::path(folder, base));
+        let file = Arc::new(File::options().read(true).write(true).open(&old)?);
+        let segment = Segment { old_length: file.metadata()?.len(), ..Segment::empty(file, base) };
+        segment.file.write_all_at(&segment.with_end_mark(Vec::new()), segment.size())?;
+        confirm(&segment.file, &path, base)?;
+        segment.file.sync_data()?;
+        fs::rename(old, &path)?;
+        sync_parent(&path)?;
+        Ok(segment)
+    }
+
+    /// Whether the file is as [`reuse`](Self::reuse) leaves it.
+    pub(super) fn is_reused_and_empty(folder: &LogPath, base: Offset) -> io::Result<bool> {
+        let (path, mut start) = (Segment::path(folder, base), Vec::new());
+        File::open(&path)?.take(2 * frame::HEADER_BYTES as u64).read_to_end(&mut start)?;
+        Ok(start == [header(&path, base), END_MARK.into()].concat())
+    }
+
+    fn empty(file: Arc<File>, base: Offset) -> Segment {
+        let positions = vec![frame::HEADER_BYTES as u64];
+        Segment { file, base, old_length: 0, positions, gaps: Vec::new(), bare: BTreeMap::new() }
+    }
+
+    /// What to write for these next frames, so that no old bytes follow them at once.
+    pub(super) fn with_end_mark(&self, mut frames: Vec<u8>) -> Vec<u8> {
+        let end = self.size() + frames.len() as u64;
+        let marked =
+            (end + END_MARK.len() as u64).next_multiple_of(PAGE_BYTES).min(self.old_length);
+        frames.resize((marked.max(end) - self.size()) as usize, 0);
+        frames
     }
 
     /// Checks every record, truncates a torn tail, and confirms the rest.
@@ -93,13 +130,7 @@ impl Segment {
             .filter(|it| it.bytes.is_empty() && it.offset >= base);
         let header = header
             .ok_or_else(|| damage(&path, "its header is bad, or is that of another file or log"))?;
-        let mut segment = Segment {
-            file,
-            base,
-            positions: vec![frame::HEADER_BYTES as u64],
-            gaps: Vec::new(),
-            bare: BTreeMap::new(),
-        };
+        let mut segment = Segment::empty(file, base);
         let acknowledged = match gaps {
             Gaps::Refused => header.offset,
             Gaps::Kept(end) => header.offset.max(end),
@@ -130,7 +161,9 @@ impl Segment {
             tracing::error!(path = %path.display(), ?gaps, "acknowledged events are lost; serving the others");
         }
         if contents.len() as u64 > segment.size() {
-            tracing::warn!(path = %path.display(), at = segment.end(), "truncating a torn write");
+            if !contents[segment.size() as usize..].starts_with(&END_MARK) {
+                tracing::warn!(path = %path.display(), at = segment.end(), "truncating a torn write");
+            }
             segment.file.set_len(segment.size())?;
         }
         // A killed server may have left whole records that are only in the page cache. If it died in
@@ -262,8 +295,12 @@ pub(super) fn remove_unfinished_copy(folder: &Path) -> io::Result<()> {
 
 /// Notes in a segment's header that every record before `end` is synced.
 pub(super) fn confirm(file: &File, path: &LogPath, end: Offset) -> io::Result<()> {
+    file.write_all_at(&header(path, end), 0)
+}
+
+fn header(path: &LogPath, end: Offset) -> Vec<u8> {
     let mut header = Vec::with_capacity(frame::HEADER_BYTES);
     frame::encode(end, &[], &mut header);
     path.toggle_binding(&mut header);
-    file.write_all_at(&header, 0)
+    header
 }

@@ -1,4 +1,4 @@
-//! Bugs in the rules by which a replica of the embedded log returns, or is replaced.
+//! Bugs in the rules by which a replica of the embedded log returns, is replaced, or uses a file again.
 
 use super::{Area, Finder, Mutant};
 
@@ -13,6 +13,26 @@ const SEATS: &str = "log/src/embedded/replica/seats.rs";
 
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "old bytes follow a reused segment's last record",
+        edits: &[("log/src/embedded/segment.rs", "marked.max(end) - self.size()", "marked.min(end).max(end) - self.size()")],
+    },
+    Mutant {
+        bug: "a spare outlives an erasure",
+        edits: &[("log/src/embedded/replica/journal_writer.rs", "if is_erasure(&entries[0]) || is_empty {", "if is_empty {")],
+    },
+    Mutant {
+        bug: "a spare outlives a snapshot that has passed an erasure",
+        edits: &[("log/src/embedded/replica/journal_writer.rs", "self.spares.lock().forbid_before(last.index + 1);", "")],
+    },
+    Mutant {
+        bug: "a crash while a spare is taken passes for damage",
+        edits: &[("log/src/embedded/stream_files.rs", "!is_unnamed && ", "(is_unnamed || true) && ")],
+    },
+    Mutant {
+        bug: "an old extent hides a reused segment",
+        edits: &[("log/src/embedded/segment.rs", "Ok(start == [header(&path, base), END_MARK.into()].concat())", "Ok(true)")],
+    },
     Mutant {
         bug: "a returning replica asks its peers only once",
         edits: &[(GUARD, ".max(second[it].last)", "")],

@@ -23,11 +23,13 @@ use super::guard::Promises;
 use super::health::Health;
 use super::journal_writer::{Change, Job, JournalWriter};
 use super::ledger::{Place, Summary};
+use super::spares::Spares;
 use super::witness::Witness;
 use crate::embedded::folder::{self, Folder, damage};
 use crate::embedded::frame;
 use crate::embedded::log_path::LogPath;
 use crate::embedded::room::Room;
+use crate::embedded::segment::Segment;
 use crate::embedded::stream_files::{Confirmed, StreamFiles};
 use crate::tuning::TUNING;
 use crate::{Offset, Record};
@@ -42,6 +44,7 @@ struct Shared {
     jobs: mpsc::UnboundedSender<Job>,
     /// Tells the writer of a purge before it comes to that job.
     purged_end: Arc<AtomicU64>,
+    spares: Arc<Mutex<Spares>>,
     /// Bounds the bytes that wait for the disk.
     room: Arc<Semaphore>,
     witness: Arc<Mutex<Witness>>,
@@ -98,7 +101,9 @@ impl Journal {
         let witness = Arc::new(Mutex::new(witness));
         let (jobs, queue) = mpsc::unbounded_channel();
         let (promises, purged_end) = ((vote, last), Arc::<AtomicU64>::default());
+        let spares = Arc::new(Mutex::new(Spares::new(bounds.end)));
         let writer = JournalWriter {
+            spares: spares.clone(),
             segment_bytes: Room::measure(&folder).segment_bytes(),
             folder,
             files,
@@ -125,6 +130,7 @@ impl Journal {
                 synced,
                 jobs,
                 purged_end,
+                spares,
                 room,
                 witness,
                 health,
@@ -172,13 +178,25 @@ impl Journal {
         segments
     }
 
-    /// Deletes the files of purged entries, and returns the index before which none is on the disk.
+    /// Deletes the files of purged entries, but for spares. Returns an index such that, if an erasure has it or a
+    /// lower one, no entry from before that erasure is on the disk.
     pub(super) async fn delete_purged(&self, folder: Arc<Folder>) -> io::Result<Index> {
-        let oldest = self.0.synced.borrow().segments()[0].start;
+        let (segments, spares) = (self.segments(), self.0.spares.clone());
         // The thread keeps the folder locked, or it could meet a rebuilt journal's files.
-        let delete =
-            move || delete_gradually(&StreamFiles::files_before(&folder.file("journal"), oldest)?);
-        spawn_blocking(delete).await?.map(|()| oldest)
+        spawn_blocking(move || {
+            let (path, oldest) = (folder.file("journal"), segments[0].start);
+            // Spares never take the journal past its largest size.
+            let most = (TUNING.replica.closed_segments.end() + 1).saturating_sub(segments.len());
+            let most = if Room::measure(&folder).is_ample() { most } else { 0 };
+            let mut spares = spares.lock();
+            let purged = Segment::list(&path)?.into_iter().filter(|&base| base < oldest);
+            let unused = spares.sort_out(purged.collect(), most, std::time::Instant::now());
+            let first_left = spares.oldest().unwrap_or(oldest);
+            drop(spares);
+            delete_gradually(&Vec::from_iter(unused.iter().map(|&it| Segment::path(&path, it))))?;
+            Ok(first_left)
+        })
+        .await?
     }
 
     /// Queues `change` at once. The future ends when it is durable, and so is all before it.
@@ -280,17 +298,19 @@ fn read_synced(
         }
         (wanted.start, synced.plan_read(wanted).map_err(io::Error::other)?)
     };
-    let (mut frames, end) = match read() {
-        // Its file is being deleted.
-        Err(_) if first < synced.borrow().bounds().start => return Ok(Vec::new()),
-        read => read?,
-    };
-    let decode = |index| {
-        let record = frame::decode(&mut frames).filter(|record| record.offset == index);
-        let entry = record.and_then(|record| postcard::from_bytes(&record.bytes).ok());
-        entry.ok_or_else(|| io::Error::other(format!("entry {index} fails its checksum")))
-    };
-    (first..end).map(decode).collect()
+    let entries = read().and_then(|(mut frames, end)| {
+        let decode = |index| {
+            let record = frame::decode(&mut frames).filter(|record| record.offset == index);
+            let entry = record.and_then(|record| postcard::from_bytes(&record.bytes).ok());
+            entry.ok_or_else(|| io::Error::other(format!("entry {index} fails its checksum")))
+        };
+        (first..end).map(decode).collect()
+    });
+    match entries {
+        // Its file is being deleted, or used again.
+        Err(_) if first < synced.borrow().bounds().start => Ok(Vec::new()),
+        entries => entries,
+    }
 }
 
 impl RaftLogReader<Types> for Journal {

@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use super::command::{Command, Entry, LogId, Types, Vote, command_of, weight_of};
 use super::guard::Promises;
 use super::health::Health;
+use super::spares::Spares;
 use super::witness::Witness;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::room::Room;
@@ -45,6 +46,7 @@ pub(super) struct JournalWriter {
     pub(super) health: Arc<Health>,
     /// The index after the last purge, which may still be in the queue.
     pub(super) purged_end: Arc<AtomicU64>,
+    pub(super) spares: Arc<Mutex<Spares>>,
     pub(super) segment_bytes: u64,
     /// The share of a full segment at which this one ends. It is random, so that the replicas
     /// seldom start a segment at the same time, and the other two hide the pause.
@@ -93,14 +95,21 @@ impl JournalWriter {
             shares
         };
         for entries in entries.chunk_by(share_a_write) {
+            let (first, spares) = (entries[0].log_id.index, self.spares.clone());
+            // An empty journal may jump ahead, which deletes all older files.
+            let is_empty = self.files.confirmed().bounds().is_empty();
+            if is_erasure(&entries[0]) || is_empty {
+                spares.lock().forbid_before(first);
+            }
             if is_erasure(&entries[0]) || self.is_segment_full() {
-                self.extend(StreamFiles::roll)?;
+                self.extend(|files| {
+                    let mut spares = spares.lock();
+                    files.roll_onto(|| spares.take())
+                })?;
                 self.segment_bytes = Room::measure(&self.folder).segment_bytes();
                 self.fill = rand::random_range(0.7..1.0);
             }
-            let first = entries[0].log_id.index;
             let records = Vec::from_iter(entries.iter().map(encode));
-            let is_empty = self.files.confirmed().bounds().is_empty();
             let keep_from = if is_empty { first } else { 0 };
             self.extend(|files| files.copy_in(keep_from, first, &records))?;
             self.promises.1 = entries.last().map(|entry| entry.log_id);
@@ -141,6 +150,9 @@ impl JournalWriter {
                 self.files.truncate(last.next_index())?;
             }
             Change::PurgeThrough(last) => {
+                if last.index >= self.files.confirmed().bounds().end {
+                    self.spares.lock().forbid_before(last.index + 1);
+                }
                 self.files.skip_to(last.index + 1)?;
                 self.promises.1 = self.promises.1.max(Some(last));
             }
@@ -192,6 +204,7 @@ fn a_crash_just_after_a_truncation_leaves_a_note_that_the_disk_bears_out() {
         witness: Arc::new(Mutex::new(witness())),
         health: Arc::default(),
         purged_end: Arc::default(),
+        spares: Arc::new(Mutex::new(Spares::new(0))),
         segment_bytes: 1 << 20,
         fill: 1.0,
     };

@@ -31,6 +31,9 @@ mod seats;
 mod silence;
 #[cfg(test)]
 mod simulation;
+mod spares;
+#[cfg(test)]
+mod spares_tests;
 #[cfg(test)]
 mod storage_tests;
 mod succession;

@@ -20,7 +20,7 @@ use crate::embedded::segment::Segment;
 use crate::embedded::settings::Settings;
 use crate::embedded::store::Store;
 
-fn open(dir: &Path) -> Arc<Archive> {
+pub(super) fn open(dir: &Path) -> Arc<Archive> {
     drop(Lock::await_release(dir));
     let store = Store::open(&Settings::lone("", dir, 1), Kind::Replica).unwrap();
     Archive::open(Arc::new(store), Arc::default()).unwrap().0
