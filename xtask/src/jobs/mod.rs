@@ -8,7 +8,6 @@ mod pool;
 mod report;
 
 use std::ffi::OsStr;
-use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -66,11 +65,9 @@ impl Job {
         let mut child = crate::without_cargo_variables(&mut command).spawn()?;
         let cpu = cpu_time_at_exit(child.id())?;
         let status = child.wait()?;
-        let mut output = std::io::stdout().lock();
-        writeln!(output, "\n=== {}: {status} after {:.0?}", self.name, started.elapsed())?;
-        let printed = std::fs::read(log.path())?;
-        output.write_all(&printed)?;
-        Ok((cpu, Failure::of_exit(status, &String::from_utf8_lossy(&printed))))
+        let printed = String::from_utf8_lossy(&std::fs::read(log.path())?).into_owned();
+        print!("\n=== {}: {status} after {:.0?}\n{printed}", self.name, started.elapsed());
+        Ok((cpu, Failure::of_exit(status, &printed)))
     }
 }
 
