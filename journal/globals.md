@@ -2,6 +2,50 @@
 
 **The problem.** An aborted call put a balance into a module's dict, and a later call answered with it ([K11](bugs/K11.md)). Only the guide forbade that.
 
+## The rule: any change aborts
+
+Up to commit b852ea0f a worker undid a change in silence, and ran the function again to tell a cache from a counter. [The rest of this page](#the-earlier-design) describes that.
+It could not be finished: a stock of 2 in a global sold 5, since only the third call would have differed. Its fixes had made 25 further bugs, and it took 2,900 lines.
+
+Now a function that has changed the application's global state aborts, and `functools.cache` is the one way to cache. That already kept a run's results [to that run](bugs/W46.md), so no new API was needed.
+All stamps are compared when a function ends, and before it calls another entity or imports a module. So no other code runs on a change, and nothing has to be set aside, brought back, replayed or traced by name.
+A change is still undone, since the alternative is a restart that any client could cause.
+
+| question | options | choice |
+|---|---|---|
+| How to notice a change | Swap each collection's class in place for one that refuses. That costs nothing for each call, but `heapq`, `global` and closures get past it, so stamps would be needed too. | Stamps alone. |
+| A change that the function puts back | Only a dict counts writes, and only up to Python 3.13. | It commits, since nobody can have seen it. So `with LOCK:` works. |
+| Large tables | Comparing them now and then let calls see changes ([W147](bugs/W147.md), [W156](bugs/W156.md)). Always comparing 300,000 rows had made calls ten times slower. | Always compare, and refuse at load what costs over 20,000 words. Constant collections cost nothing, and a `MappingProxyType` counts as one if nothing else holds its dict. |
+| Threads | Python does not say which thread wrote. Leaving changes beside a thread was a hole, and aborting would fail calls by chance. | Refuse at load a thread that runs the application's code. |
+| Python's own objects | They were "unwatched", which let all of a function's changes stay. | Those with attributes are watched. If the state is in C, as that of a `SimpleQueue` or a hash, the class's methods refuse that instance. |
+| Other libraries' objects | Watching them would abort each lazy cache, undo it only in part, and walk the whole model of a cloud's client that only actions use. Refusing them at load would refuse that client. | Only their collections, buffers and decorators are watched, and an array that cannot be is refused at load. This is the one hole that is left. |
+| A first import while a change is pending | Aborting would fail `with LOCK: import x` only the first time. | Undo, import, and have the engine run the call again, as it does at the recursion limit. |
+
+**What got worse.** Take a set-up whose flag is in a library's module, and whose table is the application's. Its first call aborts and names the table. Later calls find the flag set and the table empty, and commit.
+The earlier trial run caught that ([W115](bugs/W115.md)). A flag in a library's decorator, or in one of Python's objects, is now undone with the table, so every call aborts.
+An application with thousands of mutable rows pays for them in each function, where it paid a twentieth of its time.
+
+**Wrong guesses.** We expected the tests' libraries to trip over the watching of Python's own objects. Only `ctypes.CDLL` did, which keeps each function that it has looked up.
+We also guessed that a `memoryview` leads the garbage collector to its object. It leads to a managed buffer, and a test showed the miss.
+Nor is a decorator always a function: `cachetools` returns an object. And a set that gets back what it has popped looks the same, but pops another member next time, so its stamp covers that position too.
+
+### What it gained
+
+Callgrind counted the instructions of 3,000 purchases in the test kit, which runs each twice, with modules watched as in a worker. The count is the difference between a process that runs them and one that only queues them.
+
+| build | thousand instructions for a purchase |
+|---|---:|
+| b852ea0f, release | 296 |
+| the same, with no modules watched | 252 |
+| this change, optimised but without LTO | 228 |
+
+Comparing the stamps took 29 of the 296, and takes 7 now: the small ones are one flat list of words.
+The profile also showed a cost that no earlier count had looked for. Each use of a field isolated the code that followed, with new context variables, caches and a recursion limit, though most uses run no Python.
+That was 28 times for a purchase. Only decoding a field is isolated now, a run that has used no cache does not set caches aside, and making a reference takes one Python frame instead of two.
+Those three were not counted one by one. A build without inlining across the crate's units took 315 before them, which is why the crate is now one unit.
+
+## The earlier design
+
 | option | verdict |
 |---|---|
 | Fork for each run. | Sound, but [27 ms a run](bugs/W16.md). |
@@ -15,7 +59,7 @@
 **Undo, or abort?** To abort always would break that `defaultdict`, and every harmless memo. So every change is undone, with a warning for the first, and the test kit fails a program that counts on one.
 An iterator cannot be put back, and a `Random` that is put back repeats itself, so using either aborts.
 
-## What the first attempt got wrong
+### What the first attempt got wrong
 
 It made correct programs answer wrongly, and was taken back. The second differs in three ways.
 
@@ -25,7 +69,7 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 | The search stopped at 4,096 objects, and missed some kinds. A table was emptied while its flag stayed set, so equal calls committed 119 and then 100. | The search covers closures, slots, functions' attributes and `threading.local`. It never enters a library's object, which could be undone only in part. |
 | One missing key in a `defaultdict` of 300,000 rows cost 0.3 s. | Only the changed end of a dict is rewritten. Finding that still took 2.6 ms, so a large `defaultdict` also notes the keys that it adds. |
 
-## What an independent check of the second found
+### What an independent check of the second found
 
 | flaw | now |
 |---|---|
@@ -36,14 +80,14 @@ It made correct programs answer wrongly, and was taken back. The second differs 
 | Iterators in defaults and factories, and data under a class's special names, were missed. | They are watched. |
 | Large tables slowed a lone client: 27 ms a call for 2.4 with 300,000 dicts, and 51 ms with a million frozen dataclasses. | Frozen rows are not watched. Nor are the rows of the largest tables. |
 
-## Where nothing is undone
+### Where nothing is undone
 
 Mending those cases did not end their kind. A flag can live in any library's object, and undoing the rest then makes a call commit a wrong answer, which is worse than the bug.
 So a worker works out by names which functions can reach an object or a module that it does not watch (`_reach.py`). All of such a function's changes stay, as they always did, and the worker logs a warning.
 Lists say which packages keep no state, and which classes' instances [hide none](bugs/W101.md).
 That search missed something in every review. So each kind of undo is also [tried once](bugs/W115.md), which shows a hidden flag wherever it is.
 
-## What a later review took back
+### What a later review took back
 
 | rule | flaw | now |
 |---|---|---|
@@ -65,7 +109,7 @@ That was wrong, and we took it back. A callee's `functools` caches start afresh,
 
 The remedy is the one that `functools` caches already need: one call at the top of the module. The warning names the variable.
 
-## Counters
+### Counters
 
 Undoing `NEXT += 1` gave every ticket the number 1. Such a call must abort, and one that fills a cache must not.
 
@@ -79,7 +123,7 @@ Undoing `NEXT += 1` gave every ticket the number 1. Such a call must abort, and 
 Each run is recorded (`python/src/tape.rs`), and the second gets the first one's answers. So the engine sees one run, and no callee runs again. The second may leave out reads and calls whose results are used, as a cache does.
 At first all writes had to be the same. But fields are written before each call, so a cached call spares a write too. Only each field's last value is compared.
 
-## Why the rest stays
+### Why the rest stays
 
 Beside a thread or a library's state, a worker can undo a change, refuse the call, or leave the change.
 
@@ -92,7 +136,7 @@ Beside a thread or a library's state, a worker can undo a change, refuse the cal
 
 A counter aborts there too, since the second run needs no undoing. But a variable whose change has stayed is no longer watched. So that holds only for the function that changed it first, and only if its first such call aborts.
 
-## Large tables
+### Large tables
 
 A table with over 50,000 mutable rows counts as such an object. Comparing 300,000 in each step made a lone client's calls ten times slower. The last row below was measured before that limit.
 
@@ -107,7 +151,7 @@ Seconds for 10,000 calls from one Python client, in a debug build on a busy mach
 | a `defaultdict` of 300,000 numbers, and each call misses a key | 3.1 | 1.7 |
 | 300,000 rows that are dicts | 6.2 | 1.8 |
 
-## Other code that changes modules
+### Other code that changes modules
 
 - **An import** runs its top level only once, so its changes are kept. The importing function's own changes are set aside meanwhile, so [both may run the same set-up](bugs/W119.md).
 - **A thread** of the application owns whatever changes between two functions, and that is no longer watched. A change during a function may be the thread's too.

@@ -13,3 +13,5 @@
 **Cost.** A global that is no such counter can decide a function's calls unnoticed.
 
 **Limits.** Such a cache still aborts if it also counts its hits or uses in a global, which the guide has always forbidden. So does a set-up that adds to a table under `functools.cache`, since that cache ends with each run. Under fb3f8a36 it gave 119, 138 and 157.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

@@ -14,3 +14,5 @@ Never to abort without a proof would let every counter beside a cache issue dupl
 **Test.** `test_and_one_after_calls_that_came_back` and the test after it, in `python/tests/test_global_counters.py`.
 
 **Cost.** Beside a cache, a global that is no integer and no size can decide a result unnoticed.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

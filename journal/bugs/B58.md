@@ -11,3 +11,5 @@
 **Test.** Two cases of `test_nor_is_one_that_is_hard_to_follow` in `python/tests/test_first_use.py`.
 
 **Cost.** That of W115.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

@@ -10,8 +10,8 @@ The function is doubted on that worker from then on.
 
 **Fix.** None was tried. To ignore collections there would bring back [W128](W128.md), which commits duplicates, while this abort has no effect.
 
-**Test.** `test_a_cache_that_is_cleared_when_full_commits` is expected to fail.
-
 **Cost.** None, since nothing has changed. The abort is itself a cost of the fixes for K11 and W128.
 
-**Still open.** Such a cache lasts for only one function, so it needs no limit.
+**What was left.** Such a cache lasts for only one function, so it needs no limit.
+
+**Final fix.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts), in every call, and says to use a field or `functools.cache`. The second run and the search by names are gone, with their tests. `test_a_set_up_a_counter_and_a_cache_abort_alike` is in `python/tests/test_module_state.py`.

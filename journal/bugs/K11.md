@@ -16,9 +16,13 @@ At first a global counter so gave every call the same number, with only a warnin
 
 **Cost.** A memo of the application's own no longer saves work between calls, so an expensive table that is filled on first use is filled in each. A function that changes a global runs twice, and every run keeps a copy of what it reads. `python/benches/purchase.py` took 47 to 48 µs with that, and 43 to 44 before, in three runs each on a busy machine. A watched row takes up to 1 KB more.
 
-**Still open.** The second run is of the same call. A change that matters only to another function, to other arguments or to the hundredth call is undone with a warning, and the test kit fails a test that counts on it. A limit on a global count of sales cannot be told from a cache's statistics. `test_a_global_stock_is_not_oversold` is expected to fail.
+**What was left.** The second run is of the same call. A change that matters only to another function, to other arguments or to the hundredth call is undone with a warning, and the test kit fails a test that counts on it. A limit on a global count of sales cannot be told from a cache's statistics.
 
 State that a library or C code holds is not watched, such as a queue or a NumPy array. Nor are over 50,000 mutable rows of one table, or [a Rust static](K11-rust.md).
 To undo only a part of a change gives wrong answers. So all changes stay if the function can reach such state, and some stay if the application has a thread.
 A set-up [is undone in part](W118.md) if its flag is a global, and a helper hides what it changes in one of Python's own classes or settings.
-A busy gateway may undo a validator's change to a table's row late. [Neither undoing nor refusing such changes can be right](../globals.md#why-the-rest-stays). `test_an_aborted_calls_change_to_a_librarys_object_is_not_seen` and `test_nor_is_an_aborted_calls_change_seen_there` are expected to fail.
+A busy gateway may undo a validator's change to a table's row late. [Neither undoing nor refusing such changes can be right](../globals.md#why-the-rest-stays).
+
+**Final fix.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts), so nothing has to tell a cache from a counter. The stock is in `test_a_stock_a_validator_and_a_field_that_holds_a_global_abort`, in `python/tests/test_module_state.py`.
+
+**Still open.** What a library keeps in its own modules, classes and objects is not watched, nor is [a Rust static](K11-rust.md). If a set-up has its flag there, only its first call aborts, and later ones find its table empty. `test_an_aborted_calls_change_to_a_librarys_module_is_not_seen` is expected to fail.

@@ -12,11 +12,12 @@
 
 **Cost.** That of [W54](W54.md).
 
-**Still open.** A `datetime` with a `ZoneInfo` arrives as the same time with a fixed offset. A refusal was built and [taken back](../passed-values.md), because the guide promises that this works, and programs rely on it.
+**What was left.** A `datetime` with a `ZoneInfo` arrives as the same time with a fixed offset. A refusal was built and [taken back](../passed-values.md), because the guide promises that this works, and programs rely on it.
 To carry the zone's name would change the JSON of stored timers and request IDs, and no other language's client could read it.
 It could be carried between functions alone, but that was not built, since it breaks programs that follow the guide. A callee that stores its argument would abort, as a field refuses a `ZoneInfo`.
 Worse, Python subtracts two times of one zone by their clocks. So a callee's `end - start` would silently change by an hour across a change to summer time.
 
 So no fix is possible while programs that follow the guide keep their results. Take one that passes two times in Paris to a callee, which stores the first and returns the hours between them. The guide of fb3f8a36 says that they arrive with fixed offsets.
 They can arrive so, arrive with their zone, or be refused. The second aborts that program or changes its result, and the third aborts it. To refuse only later arithmetic fails it too, since `start + timedelta(hours=24)` is right in one program and an hour off in another.
-`test_a_datetime_keeps_its_zone` is expected to fail.
+
+**Final fix.** We broke those programs after all, since 20:00 silently became 21:00. [Such a `datetime` is refused](../passed-values.md#between-functions-nothing-is-converted), as in a field. Only JSON for a client or an event still has just its offset. `test_a_datetime_with_a_zone_is_refused_wherever_it_would_be_read_as_one` is in `python/tests/test_passed_values.py`.

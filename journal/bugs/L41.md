@@ -16,10 +16,11 @@ To convert in place would put a `Decimal` into the caller's `list[str]`. To refu
 
 **Cost.** One more copy of such a value. A callee that changes a converted argument aborts, even if its caller no longer needs the original.
 
-**Limits.** Under a type with a validator, a value is still replaced by what validation makes of it.
+**What was left.** Under a type with a validator, a value is still replaced by what validation makes of it.
 A change after the callee has returned is not noticed if only a local variable had the original.
 
-**Still open.** An `int` in a collection of `Decimal`s now reaches the callee as an `int`, as it did in fb3f8a36, so dividing it gives a `float`. Converting it takes a copy, and would abort the correct program above.
+**What was left.** An `int` in a collection of `Decimal`s now reaches the callee as an `int`, as it did in fb3f8a36, so dividing it gives a `float`. Converting it takes a copy, and would abort the correct program above.
 A callee can get the caller's list as it is, a copy, that list with other items, or an abort. Putting `Decimal`s into it, even only during the call, breaks a callee that also reads it as the caller's `list[int]` field, and a copy that is written back hides the callee's changes from that field meanwhile.
 So only the first keeps the results of correct programs. The value then arrives as it was given, with the same classes.
-`test_whole_numbers_in_a_list_of_decimals_divide_as_decimals` is expected to fail.
+
+**Final fix.** A mutable value that lacks its declared classes [is refused](../passed-values.md#between-functions-nothing-is-converted), also for an `int` among `Decimal`s. So no copy is made or watched. `test_whole_numbers_in_a_list_of_decimals_never_divide_as_floats` is in `python/tests/test_direct_calls.py`.

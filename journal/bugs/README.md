@@ -50,7 +50,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L40](L40.md) | `--accept-replay-through` took writes that the version could not read | fixed |
 | [L42](L42.md) | `accept-loss` dropped events that came after the loss | fixed |
 | [L39](L39.md) | A repeated restore passed an old backup off as the newest | fixed |
-| [L41](L41.md) | A change to what was passed through `self` was lost | partly fixed |
+| [L41](L41.md) | A change to what was passed through `self` was lost | fixed |
 | [L44](L44.md) | `--keep-for` removed fresh backups when a standstill ended | fixed |
 | [L43](L43.md) | A change to an `attrs` record that was passed through `self` was lost | fixed |
 | [L45](L45.md) | An accepted replay lost its events | partly fixed |
@@ -187,8 +187,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | partly fixed |
 | [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | fixed |
 | [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | partly fixed |
-| [B68](B68.md) | A cache that is cleared when full can abort | open |
-| [W118](W118.md) | More set-ups on first use were undone in part | partly fixed |
+| [B68](B68.md) | A cache that is cleared when full can abort | fixed |
+| [W118](W118.md) | More set-ups on first use were undone in part | fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 
 ## Security
@@ -418,15 +418,15 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W146](W146.md) | The Rust client's repeat got `id_reused` if an argument was a `HashSet` | fixed |
 | [W150](W150.md) | A copy of a running cluster's folder answers reads from its original | open |
 | [W151](W151.md) | `purge` succeeded early if a listing was empty | fixed |
-| [W143](W143.md) | A result or an event can lack a dataclass's member that has its default | open |
+| [W143](W143.md) | A result or an event can lack a dataclass's member that has its default | fixed |
 | [W144](W144.md) | A `Decimal` in a model was rounded if a client sent it as a number | fixed |
 | [W145](W145.md) | One whole `float` turned off the typed client's check of all arguments | fixed |
-| [W147](W147.md) | A call committed on another's change to a table's row, if it put the row back | partly fixed |
+| [W147](W147.md) | A call committed on another's change to a table's row, if it put the row back | fixed |
 | [W148](W148.md) | A missed key of a `defaultdict` hid another call's change to it | fixed |
 | [W152](W152.md) | `Money[EUR]` arrived as `Money[USD]` | fixed |
 | [W153](W153.md) | The typed Python client gave a reused ID another call's reply | fixed |
-| [W155](W155.md) | A model's `Decimal` is still rounded under a member's second name | open |
-| [W156](W156.md) | W147 remains for a row that is an `OrderedDict` | open |
+| [W155](W155.md) | A model's `Decimal` is still rounded under a member's second name | fixed |
+| [W156](W156.md) | W147 remains for a row that is an `OrderedDict` | fixed |
 | [B76](B76.md) | Valid calls with many long `Decimal`s in a model got `retry` | fixed |
 | [B78](B78.md) | A generic model was refused although its parameters did not disagree | fixed |
 | [W157](W157.md) | A true repeat got `id_reused` if it had an `int` for a `float` beside a new member | fixed |
@@ -443,7 +443,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K12](K12.md) | An upgrade changed what stored data means | partly fixed |
 | [K13](K13.md) | The first upgrade from an older build checks less | partly fixed |
 | [K14 and K20 in Rust](K14-rust.md) | A client gets another value | partly fixed |
-| [K14](K14-python.md) | Python values that changed on their way | partly fixed |
+| [K14](K14-python.md) | Python values that changed on their way | fixed |
 | [K15](K15.md) | An integer wrapped through `as`, and was committed | partly fixed |
 | [K16](K16-python.md) | What a Python version does not cover | partly fixed |
 | [K17](K17.md) | A clock that is under seven days ahead is believed | open |

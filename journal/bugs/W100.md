@@ -14,3 +14,5 @@ A function that changes its template in this way also [counts on a global](../gl
 **Test.** `test_a_callee_sees_a_field_that_holds_a_global_as_its_caller_does` in `python/tests/test_module_state.py`.
 
 **Cost.** Each such save compares the modules twice more.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

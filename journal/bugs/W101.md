@@ -14,3 +14,5 @@ Frozen rows count for code that can force a change, as with `object.__setattr__`
 **Cost.** An aborted call's changes stay for more functions.
 
 **Limits.** What Python's own modules and classes hold is still known only from a list of their setters, such as `setLevel`. A set-up that keeps its flag elsewhere in one of those is undone in part.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

@@ -11,3 +11,5 @@
 **Test.** Three more kinds in `python/tests/test_first_use.py`.
 
 **Cost.** That of W101.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

@@ -11,3 +11,5 @@
 **Test.** `test_a_call_that_takes_no_number_lets_no_later_one_pass` in `python/tests/test_global_counters.py`.
 
 **Cost.** None for other functions.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

@@ -18,3 +18,5 @@ The search is also stricter. `module.member` counts as `from module import membe
 
 **Limits.** There is no trial beside a thread, after 16 MiB of reads, for a gateway's validators, or after a run that has [computed or slept](W138.md) for over half a second, which could otherwise exceed `--call-time`.
 A trial that has passed is not repeated, so it misses another set-up that later changes the very same places. [W118](W118.md) has what it cannot see.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

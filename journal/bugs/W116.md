@@ -11,3 +11,5 @@
 **Test.** `test_no_change_stays_for_a_relative_import_or_a_plain_use_of_python` in `python/tests/test_module_state.py`.
 
 **Cost.** None.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

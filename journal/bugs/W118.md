@@ -20,12 +20,13 @@
 
 **Cost.** An aborted call's changes stay for more functions, such as those under a library's decorator.
 
-**Still open.** The trial of [W115](W115.md) notices a hidden flag. But if the flag is watched and what it sets up is hidden, the set-up runs again in each call, and only the search by names can prevent that.
-It misses a helper that is handed one of Python's own classes or a logger of loguru and changes it, and a setter of Python's that no list has.
-`test_nor_is_one_whose_helper_adds_to_a_class_of_python` is expected to fail. We built none of these:
+**What was left.** The trial of [W115](W115.md) notices a hidden flag. But if the flag is watched and what it sets up is hidden, the set-up runs again in each call, and only the search by names can prevent that.
+It misses a helper that is handed one of Python's own classes or a logger of loguru and changes it, and a setter of Python's that no list has. We built none of these:
 
 | way | why not |
 |---|---|
 | Undo nothing. | Any aborted call's change would be seen again, and global counters would issue duplicates. |
 | Undo nothing for a function that uses any module of Python. | Nearly all do, if only for a `Decimal` or a log line. |
 | Let the changes stay if the trial's result differs. | The trial [has then added the tax twice](../globals.md#why-the-rest-stays), for good. |
+
+**Final fix.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts), in every call, and says to use a field or `functools.cache`. The second run and the search by names are gone, with their tests. `test_a_set_up_a_counter_and_a_cache_abort_alike` is in `python/tests/test_module_state.py`. A flag in a library's module is [what is left of K11](K11.md).

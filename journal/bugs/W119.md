@@ -12,3 +12,5 @@ It ends as one that ran out of stack while it filled caches, and the engine judg
 **Test.** The last two cases of `test_nor_is_one_that_is_hard_to_follow` in `python/tests/test_first_use.py`, and `test_a_function_may_add_to_a_list_between_many_imports_that_do`.
 
 **Cost.** Such a call runs three times, once on each worker. It aborts as too deep if its next run meets another such import, or if it is a suspect after a crash.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

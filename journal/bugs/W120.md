@@ -13,5 +13,7 @@ A cache may keep a result that it gets so. After such a result, only [further](W
 
 **Cost.** None for other functions.
 
-**Limits.** A number is still not noticed if it goes into a call whose result is used, or into a look-up in a sorted map, and its collection or object changes only afterwards. A cache that asks for what it lacks looks just the same.
+**What was left.** A number is still not noticed if it goes into a call whose result is used, or into a look-up in a sorted map, and its collection or object changes only afterwards. A cache that asks for what it lacks looks just the same.
 Nor is a variable that is raised only after such a look-up.
+
+**Final fix.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts), in every call, and says to use a field or `functools.cache`. The second run and the search by names are gone, with their tests. `test_a_set_up_a_counter_and_a_cache_abort_alike` is in `python/tests/test_module_state.py`.

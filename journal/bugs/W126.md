@@ -11,3 +11,5 @@
 **Test.** `test_a_cache_in_a_gather_keeps_no_old_price` in `python/tests/test_global_counters.py`.
 
 **Cost.** None.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

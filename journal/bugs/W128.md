@@ -11,3 +11,5 @@
 **Test.** `test_a_global_guard_or_a_number_for_a_callee_aborts` in `python/tests/test_global_counters.py`.
 
 **Cost.** One more tally in such a second run.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

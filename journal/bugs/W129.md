@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Limits.** `calendar.month_name` is a library's object, so changes [stay](K11.md) beside it. A memo whose keys come from `id()` fails its trial, and stays too.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

@@ -11,3 +11,5 @@
 **Test.** `test_a_trial_of_an_undo_that_is_cut_short_lets_nothing_stay` in `python/tests/test_module_state.py`. It uses the limit, since an interruption depends on timing.
 
 **Cost.** A hidden flag goes unnoticed in such a run.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

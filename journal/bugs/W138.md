@@ -11,3 +11,5 @@
 **Test.** `test_nor_is_one_during_which_its_worker_is_frozen` in `python/tests/test_first_use.py` failed before the fix.
 
 **Cost.** None. Each run loads a number where it read the clock.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

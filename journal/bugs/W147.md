@@ -12,5 +12,6 @@
 
 **Cost.** An application that writes a large table's rows and always puts them back now pays as one does that leaves them changed: up to one restart of each worker, and a comparison of all rows after each function.
 
-**Still open.** A list, a set and an object with slots count no writes, and from Python 3.14 on neither does a dict. Their memory is then just as it was, so only a comparison after every function could notice. Every correct program with a large table [would pay for that](../globals.md), in each function.
-The test's case of a list is expected to fail.
+**What was left.** A list, a set and an object with slots count no writes, and from Python 3.14 on neither does a dict. Their memory is then just as it was, so only a comparison after every function could notice. Every correct program with a large table [would pay for that](../globals.md), in each function.
+
+**Final fix.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). All rows are compared after every function, and a table that is too large for that is refused at load. `test_no_callee_can_put_a_tables_row_back_however_busy_its_worker` is in `python/tests/test_module_state.py`.

@@ -12,3 +12,5 @@
 A first version restarted the worker if a function missed a key and then made a call, since bringing its change back altered the row before that said so. `test_reading_a_rows_default_costs_no_restart` now has that case.
 
 **Cost.** A function that changes such a row and then misses a key can cost a restart, as one does that only changes it.
+
+**Since then.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). This fix and its test are gone.

@@ -6,6 +6,6 @@
 
 **Cause.** The gateway's walk finds a member only by the name under which it is written.
 
-**Still open.** The walk would have to follow each model's validation aliases, which may be paths. That has not been tried. Send such amounts as strings.
+**What was left.** The walk would have to follow each model's validation aliases, which may be paths. That has not been tried. Send such amounts as strings.
 
-**Test.** `test_such_a_number_is_found_under_a_members_second_name` in `python/tests/test_pydantic_models.py` is expected to fail.
+**Final fix.** The gateway [no longer asks where a number goes](../passed-values.md#between-functions-nothing-is-converted). If a model has a `Decimal`, any number that a `float` would round is rejected. `test_such_a_number_is_found_under_a_members_second_name` is in `python/tests/test_pydantic_models.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** That fix takes a stamp that differs for a write only if the stamp covers nothing but a dict's version. An `OrderedDict`'s also covers its body.
 
-**Still open.** A read may rebuild the index in that body, and would then cost a restart. The version would have to be compared by itself, which has not been tried.
+**What was left.** A read may rebuild the index in that body, and would then cost a restart. The version would have to be compared by itself, which has not been tried.
 
-**Test.** The case of an `OrderedDict` in `test_nor_if_its_reader_misses_a_key_or_puts_the_row_back`, in `python/tests/test_module_state.py`, is expected to fail.
+**Final fix.** [Any change to a global now aborts](../globals.md#the-rule-any-change-aborts). All rows are compared after every function, and a table that is too large for that is refused at load. `test_no_callee_can_put_a_tables_row_back_however_busy_its_worker` is in `python/tests/test_module_state.py`.

@@ -20,10 +20,11 @@ from ._entity import Abort
 from ._hashing import all_parts, class_of
 from ._json import Changed, to_json, without_unset
 from ._members import abort, place
-from ._passed import Receiver, Untyped
+from ._passed import Receiver, Untyped, check_classes
 from ._proof import proof
 from ._set_order import refuse_lost_order, sorted_json, with_sorted_sets
 from ._sharing import needs_a_copy
+from ._stored import is_identical
 
 
 class Arguments:
@@ -70,6 +71,12 @@ class Arguments:
             return proved
         try:
             json, read = self._write(msgspec.structs.asdict(given), to_json)
+            if not is_identical(given, read):
+                # A default is the callee's own, and may be plain data.
+                self._receiver.check(given, read)
+                named = dict(zip(self.type.__struct_fields__, args, strict=False), **kwargs)
+                for name, value in named.items():
+                    check_classes(value, getattr(read, name), f"in `{name}`, ")
             check_part(self._check, read)
         except (Changed, Invalid) as error:
             message = f"wrong arguments for {self._label}: {error}"
@@ -94,11 +101,16 @@ class Arguments:
         return sorted_json(given)
 
     def _write_sorted(self, given: dict[str, Any], respell: Callable[[bytes], bytes]) -> bytes:
+        def write(given: dict[str, Any], encode: Callable[..., bytes]) -> tuple[bytes, Any]:
+            json, read = self._write(given, lambda *it: respell(encode(*it)))
+            self._receiver.check(msgspec.structs.replace(read, **given), read)
+            return json, read
+
         try:
-            json, read = self._write(given, lambda *it: respell(sorted_json(*it)))
+            json, read = write(given, sorted_json)
         except Untyped:
             # A client's set may arrive there as a sorted list.
-            json, read = self._write(with_sorted_sets(given), lambda *it: respell(to_json(*it)))
+            json, read = write(with_sorted_sets(given), to_json)
         if self.has_validators:
             refuse_lost_order(read)
         return json
@@ -118,9 +130,7 @@ class Arguments:
             json = encode(given, without_unset)
         except TypeError as error:
             raise TypeError(f"{self._where}: {error}") from None
-        read = self._receiver.read(json)
-        self._receiver.check(msgspec.structs.replace(read, **given), read)
-        return json, read
+        return json, self._receiver.read(json)
 
 
 def _with_integers(json: bytes) -> bytes:

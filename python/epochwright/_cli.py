@@ -62,7 +62,12 @@ def main() -> NoReturn:
         if "worker" in words:
             os.environ.update(_keep_for_restart(encoded))
             _output.divert_logging()
-            _module_state.keep_as_loaded(_module_state.COMPARE_ALL_VARIABLE in environment)
+        if "worker" in words or words[:1] in (["up"], ["upgrade"]):
+            _module_state.keep_as_loaded()
+            if obstacle := _module_state.obstacle():
+                # A normal exit would wait for the application's threads.
+                print(f"error: {obstacle}", file=sys.stderr, flush=True)
+                os._exit(1)
         if words[:1] in (["up"], ["upgrade"]):
             _check_in_another_process(version, [sys.executable, *again, *given], environment)
     elif words and words[0] in _NEED_AN_APPLICATION and not {"-h", "--help"} & {*words}:
@@ -75,7 +80,7 @@ def main() -> NoReturn:
     if words[:1] in (["gateway"], ["feed"]):
         functions = (it for entity in entity_types() for it in declare(entity).values())
         if limited := [*filter(_check_limit.runs_own_code, functions)]:
-            _module_state.keep_as_loaded(always_compares_all=False)
+            _module_state.keep_as_loaded()
             _check_limit.limit(limited)
 
     succeeded = False

@@ -10,12 +10,3 @@ def names_in(code: CodeType) -> Iterator[str]:
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
             yield from names_in(constant)
-
-
-def texts_in(code: CodeType) -> Iterator[str]:
-    """Its strings that could be names, as for `setattr`, and those of the code inside it."""
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from texts_in(constant)
-        elif isinstance(constant, str) and constant.isidentifier():
-            yield constant

@@ -98,23 +98,23 @@ def careful_decoder(hint: Any) -> Callable[[bytes], Any]:
 def huge_decimal_finder(hint: Any) -> Callable[[bytes], str | None]:
     """Looks through JSON for a `Decimal` that has too many digits, without decoding any record.
 
-    In a model, a number has too many if a `float` would round it, since Pydantic gets it as one.
+    Pydantic gets each number as a `float`. So if a model has a `Decimal`, no number anywhere may
+    have more digits than that keeps, since a validator or a second name could lead it there.
     """
     every = list(all_parts(hint))
     risky = {id(k) for k in every if any(isinstance(p, kinds.DecimalType) for p in parts_of(k))}
     in_models = {id(it) for model in _pydantic.outlines.values() for it in parts_of(model)}
-    roundable = {id(k) for k in every if isinstance(k, kinds.DecimalType)} & in_models
+    would_round = any(isinstance(k, kinds.DecimalType) and id(k) in in_models for k in every)
 
     def find(whole: bytes) -> str | None:
         waiting = [(whole, every[:1])] if risky else []
-        may_round = roundable and _has_rounded_number(whole)
+        if would_round and (number := _rounded_number(whole)):
+            return f"a model's `Decimal` would lose digits of {number[:40]}; send it as a string"
         while waiting:
             json, candidates = waiting.pop()
             choices = {id(k): k for it in candidates for k in _choices(it)}
             found = [kind for key, kind in choices.items() if key in risky]
-            if not found or not (
-                _MAY_BE_HUGE.search(json) or (may_round and _MAY_BE_ROUNDED.search(json))
-            ):
+            if not found or not _MAY_BE_HUGE.search(json):
                 continue
             parts: list[Any] = []
             if (first := json.lstrip()[:1]) == b"[":
@@ -125,11 +125,6 @@ def huge_decimal_finder(hint: Any) -> Callable[[bytes], str | None]:
                     waiting += [(msgspec.json.encode(key), keys) for key, _ in parts]
             elif any(isinstance(it, kinds.DecimalType) for it in found) and _is_huge(json):
                 return f"a `Decimal` would have over {MAX_DIGITS} digits if it were written out"
-            elif roundable & choices.keys() and _is_rounded(json):
-                if not any(isinstance(it, kinds.FloatType) for it in choices.values()):
-                    return (
-                        "a model's `Decimal` would lose digits of this number; send it as a string"
-                    )
             for place, part in parts:
                 waiting.append((bytes(part), [it for k in found for it in _types_at(k, place)]))
         return None
@@ -145,22 +140,22 @@ def _is_huge(json: bytes) -> bool:
     return False
 
 
-def _has_rounded_number(json: bytes) -> bool:
-    """This look skips strings, and takes far less time than the walk."""
+def _rounded_number(json: bytes) -> str | None:
     numbers: list[str] = []
     if _MAY_BE_ROUNDED.search(json):
         try:
             msgspec.json.Decoder(float_hook=numbers.append).decode(json)
         except (msgspec.DecodeError, RecursionError):
-            return True
-    return any(repr(float(it)) != it and _is_rounded(it.encode()) for it in numbers)
+            return "a number"
+    odd = (it for it in numbers if repr(float(it)) != it)
+    return next((it for it in odd if _is_rounded(it)), None)
 
 
-def _is_rounded(json: bytes) -> bool:
-    with contextlib.suppress(msgspec.DecodeError):
-        if type(number := msgspec.json.decode(json)) is float:
-            return decimal.Decimal(repr(number)) != decimal.Decimal(json.decode())
-    return False
+def _is_rounded(number: str) -> bool:
+    try:
+        return decimal.Decimal(repr(float(number))) != decimal.Decimal(number)
+    except decimal.InvalidOperation:
+        return True
 
 
 def _check(members: Iterable[Any], texts: list[Any], is_set: bool) -> None:
@@ -203,7 +198,7 @@ def _types_at(kind: kinds.Type, place: int | str) -> Iterable[kinds.Type]:
         return [kind]
     if isinstance(place, str):
         if isinstance(kind, _RECORDS):
-            return [field.type for field in kind.fields if field.encode_name == place]
+            return [field.type for field in kind.fields if place in (field.encode_name, field.name)]
         return [kind.value_type] if isinstance(kind, kinds.DictType) else []
     if isinstance(kind, _RECORDS):
         index = place - (getattr(kind, "tag", None) is not None)

@@ -5,6 +5,7 @@ Neither that package nor Pydantic is imported unless the application has importe
 
 import math
 import operator
+import re
 from collections.abc import Callable, Iterable, Iterator
 from decimal import Decimal
 from fractions import Fraction
@@ -44,6 +45,8 @@ _TESTS: dict[str, tuple[str, Callable[[Any, Any], Any], str, str]] = {
 }
 _LENGTHS: dict[type, str] = {str: "Length", dict: "Properties"}
 _LENGTHS |= dict.fromkeys((list, tuple, set, frozenset), "Items")
+#: An escape, a class of characters, or a `$` outside those.
+_PATTERN_PARTS = re.compile(r"\\.|\[\^?\]?(?:\\.|[^\]])*\]|\$", re.DOTALL)
 
 
 class Invalid(ValueError):
@@ -116,6 +119,8 @@ def enforcer(where: str, note: Any) -> Literal["msgspec", "table", "pydantic"]:
         return "msgspec"
     if package_of(type(note)) == "annotated_types" and type(note).__name__ in _TESTS:
         return "table"
+    if isinstance(pattern := getattr(note, "pattern", None), re.Pattern):
+        refuse_loose_end(where, pattern)
     bases = [base.__name__ for base in type(note).__mro__ if package_of(base) == "pydantic"]
     if "PydanticMetadata" in bases or hasattr(note, "__get_pydantic_core_schema__"):
         return "pydantic"
@@ -145,6 +150,36 @@ def table_check(note: Any) -> Check:
         raise Invalid(problem)
 
     return check
+
+
+def _with_true_end(pattern: str | re.Pattern[str]) -> re.Pattern[str] | None:
+    """Python's `$` also matches before a final newline, unlike that of a JSON schema."""
+    loose = re.compile(pattern)
+    strict = _PATTERN_PARTS.sub(lambda it: r"\Z" if it[0] == "$" else it[0], loose.pattern)
+    is_same = strict == loose.pattern or loose.flags & re.MULTILINE
+    return None if is_same else re.compile(strict, loose.flags)
+
+
+def end_check(pattern: str | None) -> Check | None:
+    """What must hold beyond msgspec's check of this pattern."""
+    if not (strict := pattern and _with_true_end(pattern)):
+        return None
+
+    def check(value: Any) -> Any:
+        if isinstance(value, str) and value.endswith("\n") and not strict.search(value):
+            raise Invalid(f"Expected `str` matching regex {pattern!r}")
+        return value
+
+    return check
+
+
+def refuse_loose_end(where: str, pattern: str | re.Pattern[str]) -> None:
+    """For a pattern that Pydantic leaves to Python's `re`."""
+    if _with_true_end(pattern):
+        raise TypeError(
+            f"{where}: this pattern's `$` would admit a final newline. Give Pydantic the pattern "
+            "as a `str`, with its default `regex_engine`, or write `(?![\\s\\S])` for `$`"
+        )
 
 
 def json_schema(notes: Iterable[Any], cls: type) -> dict[str, Any]:

@@ -76,7 +76,7 @@ class Declared:
         return fits(value, self._receiver.type)
 
     def fit(self, value: Any) -> Any:
-        """Like `enforce`, but a value that has other classes is converted or refused, as if sent.
+        """Like `enforce`, but a value that has other classes is treated as if it were sent.
 
         Under a type without constraints, one that fits may have what JSON lacks.
         """
@@ -88,7 +88,8 @@ class Declared:
         return check_part(self.check or _unchecked, value)
 
     def _as_if_sent(self, value: Any) -> Any:
-        self._receiver.check(value, read := self._receiver.read(to_json(value, without_unset)))
+        read = self._receiver.read(to_json(value, without_unset))
+        self._receiver.check_exactly(value, read)
         return check_part(self.check or _unchecked, read)
 
     def _walk(self, where: str, hint: Any) -> _Part:
@@ -167,6 +168,10 @@ class Declared:
             checks += map(_constraints.table_check, zones)
         else:
             checks = [*map(_constraints.table_check, others)]
+        if not self._is_stored_already:
+            ends = [it for meta in metas if (it := _constraints.end_check(meta.pattern))]
+            self._has_checks |= bool(ends)
+            checks = ends + checks
         if checks and not {NoneType, object} & {*part.classes}:
             checks = [_unless_none(it) for it in checks]
         if schema := _constraints.json_schema(others, part.classes[0]):

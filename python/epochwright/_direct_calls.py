@@ -15,7 +15,7 @@ from datetime import date, time, timedelta
 from decimal import Decimal
 from enum import Enum
 from types import SimpleNamespace
-from typing import Any, NamedTuple
+from typing import Any
 from uuid import UUID
 
 import msgspec
@@ -26,7 +26,7 @@ from ._declared import Declared
 from ._entity import Entity
 from ._members import abort, function_hints, is_marked, place, replace, written_members
 from ._proof import proof
-from ._same_objects import change_detector, once_if_large
+from ._same_objects import once_if_large
 from ._sharing import needs_a_copy
 
 #: For each function: by entity type, what enforces each of its hints, by name.
@@ -36,16 +36,10 @@ _NO_ENTITY: dict[str, Check] = {}
 _Types = Iterator[tuple[str, Declared]]
 #: These have no part that could change.
 _SINGLE = (int, float, Decimal, str, bytes, date, time, timedelta, UUID, Enum, type(None))
-_LOST_CHANGE = (
-    "it lacks the declared classes, so it was copied, and then the copy was changed; make the hint "
-    "and the value agree"
+_WOULD_BE_COPIED = (
+    "it would have to be copied, and a change to the copy would be lost; give it exactly the "
+    "declared classes, such as `Decimal(0)` for `0`"
 )
-
-
-class _Copy(NamedTuple):
-    """What a check returns for a mutable value that it had to convert."""
-
-    value: Any
 
 
 def check_direct_calls(entity: type) -> None:
@@ -72,7 +66,7 @@ def _enforcer(declared: Declared, is_private: bool) -> Check:
         # One that fits was changed by a validator, which is there to make another value.
         if checked is value or is_private or _is_constant(value) or declared.fits(value):
             return checked
-        return _Copy(checked)
+        raise Invalid(_WOULD_BE_COPIED)
 
     return check if declared.is_constrained else once_if_large(check)
 
@@ -131,23 +125,10 @@ def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
             if parameter not in checks or value is defaults.get(parameter, ...) is None:
                 return value
             try:
-                checked = _native.call_with_full_limit(checks[parameter], value)
+                return _native.call_with_full_limit(checks[parameter], value)
             except Invalid as error:
                 raise refusal(parameter, error) from None
-            if type(checked) is not _Copy:
-                return checked
-            has_changed = change_detector(checked.value)
 
-            def refuse_change() -> None:
-                if has_changed():
-                    raise refusal(parameter, _LOST_CHANGE)
-
-            _native.check_at_end(value, refuse_change)
-            if parameter != "return":
-                copies.append(refuse_change)
-            return checked.value
-
-        copies: list[Callable[[], None]] = []
         if (checks := by_entity.get(type(self), _NO_ENTITY)) is _NO_ENTITY:
             return function(self, *given, **named)
         places = itertools.chain(in_order, itertools.repeat(other_given))
@@ -169,8 +150,6 @@ def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
             raise
         finally:
             _native.add_frames(-1)
-        for refuse_change in copies:
-            refuse_change()
         return enforce("return", result)
 
     return check_and_call

@@ -32,6 +32,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 INTERNAL_NAMES = "__internal_names__"
 START_OF_TIME = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
+_blank = object.__new__
 
 
 class Abort(BaseException):
@@ -177,7 +178,7 @@ class _EntityType(type):
     ) -> "_EntityType":
         snake_case = re.sub(r"(?<=[a-z0-9])(?=[A-Z])", "_", class_name).lower()
         # One object is `self` for every key and every run, so it must not be able to hold state.
-        own = {"__slots__": (), "_name": name or snake_case, "_reference": _undeclared}
+        own = {"__slots__": (), "_name": name or snake_case, "_reference": _Undeclared}
         options = {key: it for key, it in members.items() if isinstance(it, FieldOptions)}
         own |= {key: it.default for key, it in options.items()}
         own |= {"_stored_as": stored_as, "_own_options": options, "_own_dropped": names(dropped)}
@@ -223,11 +224,12 @@ def _implied_indexes(
     return implied
 
 
-def _undeclared(key: str) -> Any:
-    raise RuntimeError(
-        "this entity type is not part of a running application: give it to the Kit, or import it "
-        "at the top of the app. Outside a function, use `client.entity(Type, key)`"
-    )
+class _Undeclared:
+    def __setattr__(self, name: str, value: object) -> None:
+        raise RuntimeError(
+            "this entity type is not part of a running application: give it to the Kit, or import "
+            "it at the top of the app. Outside a function, use `client.entity(Type, key)`"
+        )
 
 
 class Entity(metaclass=_EntityType):
@@ -247,7 +249,7 @@ class Entity(metaclass=_EntityType):
     _field_types: ClassVar[dict[str, str]]
     _index_types: ClassVar[list[dict[str, Any]]]
     _shapes: ClassVar[dict[int, Callable[[], str]]]
-    _reference: ClassVar[Callable[[str], Any]]
+    _reference: ClassVar[type]
     if TYPE_CHECKING:
         # Its module sets this, since that one imports this one.
         _job: ClassVar[Any]
@@ -269,7 +271,10 @@ class Entity(metaclass=_EntityType):
     else:
 
         def __new__(cls, key, /):
-            return cls._reference(key)
+            # An `__init__` in Python would double the cost of a reference.
+            reference = _blank(cls._reference)
+            reference.key = key
+            return reference
 
     @property
     def key(self) -> str:

@@ -4,7 +4,6 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from collections.abc import Set as AbstractSet
 from datetime import date, datetime
-from decimal import Decimal
 from typing import Any, get_args, get_origin
 
 import msgspec
@@ -58,18 +57,13 @@ def _parts(value: Any, kind: kinds.Type) -> _Parts | None:
         case kinds.EnumType(cls=cls):
             is_right = isinstance(value, cls)
         case kinds.CollectionType(item_type=item) if isinstance(value, _COLLECTIONS[type(kind)]):
-            return _items(value, item)
+            return ((it, item) for it in value)
         case kinds.TupleType(item_types=items) if isinstance(value, tuple):
             return zip(value, items, strict=True) if len(value) == len(items) else None
         case kinds.DictType(key_type=key, value_type=item) if isinstance(value, Mapping):
-            return [*((it, key) for it in value), *_items(value.values(), item)]
+            return [*((it, key) for it in value), *((it, item) for it in value.values())]
         case kinds.TypedDictType(fields=fields) if isinstance(value, dict):
-            given = [
-                part
-                for it in fields
-                if it.name in value
-                for part in _items([value[it.name]], it.type)
-            ]
+            given = [(value[it.name], it.type) for it in fields if it.name in value]
             return given if all(it.name in value for it in fields if it.required) else None
         case kinds.StructType() | kinds.DataclassType() | kinds.NamedTupleType():
             return _members(value, kind.fields) if isinstance(value, class_of(kind)) else None
@@ -84,17 +78,10 @@ def _is_instance(value: Any, classes: Any) -> bool:
     return isinstance(value, classes)
 
 
-def _items(items: Iterable[Any], kind: kinds.Type) -> _Parts:
-    """A field may hold an `int` for a `Decimal`, and must not be copied for that."""
-    takes_int = _parts(Decimal(), kind) is not None
-    return ((it, kind) for it in items if not (takes_int and type(it) is int))
-
-
 def _members(record: Any, fields: Iterable[kinds.Field]) -> _Parts:
     for field in fields:
         member = getattr(record, field.name, msgspec.UNSET)
-        is_exact = type(member) is int and _parts(Decimal(), field.type) is not None
-        if member is not field.default and member is not msgspec.UNSET and not is_exact:
+        if member is not field.default and member is not msgspec.UNSET:
             yield member, field.type
 
 

@@ -1,5 +1,6 @@
 """One function of an entity type: how its arguments and its result are encoded and checked."""
 
+import contextlib
 import inspect
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -20,6 +21,9 @@ from ._passed import Receiver, Untyped
 from ._proof import proof
 from ._shape import arguments_shape
 from ._sharing import check_records
+from ._stored import ERRORS, check_same
+
+_SINGLE = (int, str, bool, NoneType)
 
 
 @dataclass(frozen=True)
@@ -91,14 +95,16 @@ def result_encoder(
     function: str, declared: Declared, is_of_an_action: bool = False
 ) -> Callable[[Any], bytes]:
     result, check = declared.hint, declared.check
-    is_plain = not check and result in (Any, int, str, bool, NoneType)
+    is_plain = not check and result in (Any, *_SINGLE)
     receiver = Receiver(result, declared.decode)
 
     def encode(value: Any) -> bytes:
         try:
             json = to_json(value).rstrip()
-            if is_plain and (result is Any or type(value) is result):
+            if is_plain and type(value) in (_SINGLE if result is Any else (result,)):
                 return json
+            if is_plain and result is Any:
+                return json if is_of_an_action else json + mark_untyped(value, json)
             pairs = [(value, read := receiver.read(json))]
             if check and (checked := check_part(check, read)) is not read:
                 pairs.append((checked, receiver.read(json := to_json(checked))))
@@ -110,11 +116,17 @@ def result_encoder(
     def mark(value: Any, read: Any) -> bytes:
         """See `ONLY_FOR_CLIENTS` in the engine."""
         try:
-            receiver.check(value, read)
+            (receiver.check if is_of_an_action else receiver.check_exactly)(value, read)
         except Changed as change:
             receiver.check(value, read, takes_json=True)
             # An action has had its effect, so plain JSON serves its continuation better than none.
             return b"" if is_of_an_action and isinstance(change, Untyped) else b" "
         return b""
+
+    def mark_untyped(value: Any, json: bytes) -> bytes:
+        with contextlib.suppress(*ERRORS):
+            check_same(value, declared.decode(json))
+            return b""
+        return b" "
 
     return encode

@@ -1,5 +1,6 @@
 """JSON for arguments, results and events."""
 
+import dataclasses
 import enum
 import itertools
 import math
@@ -14,7 +15,7 @@ import msgspec
 from . import _pydantic, _unset
 from ._constraints import check_floats
 from ._hints import member_names
-from ._stored import ERRORS, with_members
+from ._stored import ERRORS, replaced, with_members
 
 in_full = msgspec.json.Encoder(enc_hook=_pydantic.encode).encode
 without_unset = _unset.encoder(_unset.Form.PRESENT)
@@ -32,6 +33,7 @@ def to_json(value: Any, encode: Callable[[Any], bytes] = in_full) -> bytes:
     json, parts = encode(value), [value]
     # What a model's serializer leaves out may contain itself.
     entered: set[int] = set()
+    lacks_members = False
     for part in parts:
         if type(part) in _ALWAYS_KEPT or id(part) in entered:
             continue
@@ -61,7 +63,34 @@ def to_json(value: Any, encode: Callable[[Any], bytes] = in_full) -> bytes:
             raise Changed("a secret would be sent as asterisks; use its `get_secret_value()`")
         else:
             parts += (getattr(part, name, None) for name in member_names(type(part)))
-    return json
+            lacks_members |= bool(_defaults_left_in_class(part))
+    return encode(_filled(value)) if lacks_members and encode is in_full else json
+
+
+def _defaults_left_in_class(record: Any) -> dict[str, Any]:
+    """msgspec decodes a dataclass without setting these, and then does not write them."""
+    if not dataclasses.is_dataclass(cls := type(record)) or not hasattr(record, "__dict__"):
+        return {}
+    left = (it for it in member_names(cls) if it not in vars(record) and hasattr(record, it))
+    return {name: getattr(record, name) for name in left}
+
+
+def _filled(value: Any) -> Any:
+    """The value itself, or a copy in which each dataclass has all its members."""
+    if isinstance(value, dict):
+        items = [*map(_filled, value.values())]
+        is_same = all(map(operator.is_, items, value.values()))
+        return value if is_same else dict(zip(value, items, strict=True))
+    if isinstance(value, list | tuple | set | frozenset):
+        items = [*map(_filled, value)]
+        return value if all(map(operator.is_, items, value)) else items
+    if _pydantic.is_model(type(value)):
+        return value
+    return with_members(_with_defaults(value), _filled)
+
+
+def _with_defaults(record: Any) -> Any:
+    return replaced(record, left) if (left := _defaults_left_in_class(record)) else record
 
 
 def _written_members(record: msgspec.Struct) -> Iterable[Any]:
@@ -103,7 +132,7 @@ def _with_text(value: Any) -> Any:
         items = [*map(in_full, map(_with_text, value.values()))]
         pairs = (in_full(name) + b":" + it for name, it in zip(_names(value), items, strict=True))
         return msgspec.Raw(b"{%b}" % b",".join(pairs)) if value else value
-    return with_members(value, _with_text)
+    return with_members(_with_defaults(value), _with_text)
 
 
 def _names(keys: Collection[Any]) -> Collection[str]:

@@ -83,6 +83,11 @@ def is_own(frame: FrameType) -> bool:
     return is_own_module(module_of(frame), file)
 
 
+def has_own_code(function: object) -> bool:
+    scope = getattr(function, "__globals__", {})
+    return is_own_module(scope.get("__name__"), scope.get("__file__"))
+
+
 def is_own_module(name: object, file: object) -> bool:
     if (top := str(name).partition(".")[0]) in _own_packages:
         return True

@@ -1,11 +1,13 @@
 """The rule for each argument and result: it arrives as it was given, or it is refused.
 
 The sender decodes its own JSON with the receiver's type, and compares the two values as a field
-does. Nearly all are identical. The walk here looks into the others, and allows one difference: a
-part whose class the receiver's type does not allow may take the declared class, if it loses
-nothing. So a list may be passed for a tuple, or a `dict` for a record. But no record or enum
-becomes another. Under `Any`, only a tuple or a subclass of one of JSON's own classes becomes plain.
-A datetime is its time and its offset, which are all that JSON has of it.
+does. Between functions that is all.
+
+A client's values and an action's results may be plain data, as those of any HTTP client are. The
+walk here allows them one difference: a part whose class the receiver's type does not allow may take
+the declared class, if it loses nothing. So a list may stand for a tuple, or a `dict` for a record.
+But no record or enum becomes another. Under `Any`, only a tuple or a subclass of one of JSON's own
+classes becomes plain.
 """
 
 import contextlib
@@ -28,7 +30,7 @@ from ._constraints import check_part
 from ._generics import may_arrive_as, unparametrized
 from ._hashing import class_of
 from ._json import Changed, to_json
-from ._stored import attributes, is_identical
+from ._stored import attributes, check_same, is_identical
 
 _SETS = (set, frozenset)
 _ARRAYS = (list, tuple, deque, *_SETS)
@@ -65,13 +67,27 @@ class Receiver:
         """Raises `Invalid` if the type does not allow it."""
         return check_part(self._decode, json)
 
+    def check_exactly(self, sent: Any, read: Any) -> None:
+        """Raises `Changed` unless `read`, which was decoded from `sent`'s JSON, is the same."""
+        if not is_identical(sent, read):
+            # The walk has better advice, for what it refuses too.
+            self.check(sent, read)
+            check_classes(sent, read)
+
     def check(self, sent: Any, read: Any, takes_json: bool = False) -> None:
-        """Raises `Changed` unless `read`, which was decoded from the JSON of `sent`, is the same.
+        """The same, but plain data may take the declared classes.
 
         A receiver that `takes_json`, such as a client, expects plain JSON where the type says
         `Any`, the declared record in place of its subclass, and no private attribute.
         """
         _check(_Part(sent, read, [self.type]), takes_json)
+
+
+def check_classes(sent: Any, read: Any, place: str = "") -> None:
+    try:
+        check_same(sent, read)
+    except ValueError as difference:
+        raise Changed(f"{place}{difference}; give it exactly the declared classes") from None
 
 
 def _check(whole: _Part, takes_json: bool) -> None:
@@ -172,6 +188,11 @@ def _is_record(cls: type) -> bool:
 def _is_same_single(part: _Part, takes_json: bool) -> bool:
     sent, read = part.sent, part.read
     if isinstance(sent, datetime | time) and isinstance(read, datetime | time):
+        if sent.tzinfo and sent.tzinfo.utcoffset(None) is None and not takes_json:
+            raise Changed(
+                f"a `datetime` would lose its time zone `{sent.tzinfo}`; pass "
+                "`time.astimezone(UTC)`, and the zone's name beside it"
+            )
         return part.is_input or sent.isoformat() == read.isoformat()
     if isinstance(sent, int) and isinstance(read, float) and float(sent) != sent:
         if takes_json:

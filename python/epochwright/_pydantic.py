@@ -205,6 +205,7 @@ class _Outline:
         self._records: dict[Any, kinds.Type] = {}
         self._entered: list[Any] = []
         self.has_float = False
+        self._uses_re = False
 
     def of(self, where: str, hint: Any, in_model: bool) -> kinds.Type:
         """Outside a model, it is still msgspec that encodes the value."""
@@ -215,6 +216,8 @@ class _Outline:
                     f"{where}: Pydantic would ignore `{note!r}`; use its own `Field(...)` or "
                     "`AwareDatetime`"
                 )
+            if self._uses_re and getattr(note, "pattern", None):
+                _constraints.refuse_loose_end(where, note.pattern)
         if not in_model:
             _refuse_serializers(where, notes)
         cls = typing.get_origin(inner) or inner
@@ -283,7 +286,9 @@ class _Outline:
                 raise TypeError(f"{where}: make {cls.__name__} a `BaseModel`, to use serializers")
         fields = getattr(cls, "__pydantic_fields__", {})
         hints = {name: field.rebuild_annotation() for name, field in fields.items()}
-        outer, self._entered = self._entered, []
+        outer, self._entered = (self._entered, self._uses_re), []
+        if config := getattr(cls, "model_config", getattr(cls, "__pydantic_config__", None)):
+            self._uses_re = config.get("regex_engine") == "python-re"
         for name, part in (hints if is_model(cls) else _hints.member_hints(hint)).items():
             place = f"{where}: {cls.__name__}.{name}"
             member = kinds.Field(name, name, self.of(place, part, in_model))
@@ -302,5 +307,5 @@ class _Outline:
                     make = functools.partial(field.get_default, call_default_factory=True)
                     member.default_factory = make
             kind.fields += (member,)
-        self._entered = outer
+        self._entered, self._uses_re = outer
         return kind

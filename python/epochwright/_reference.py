@@ -25,11 +25,9 @@ _dropped_calls: dict[int, tuple[CodeType, dict[int, str]]] = {}
 
 class Reference:
     __slots__ = ("key",)
+    key: str
     _entity: type
     _timer: Callable[[int, str | None, str], Any]
-
-    def __init__(self, key: str) -> None:
-        self.key = key
 
     def __eq__(self, other: Any) -> bool:
         """The entity's own `self` counts as a reference to it."""

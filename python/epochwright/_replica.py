@@ -3,8 +3,8 @@
 A second run in the same process cannot show what is stable within a process, such as an address.
 The test's own process is not one of the two, since it has another hash seed than a worker, and may
 have mocks. Both are started once, as a worker is, and serve every kit. Each reads a list of
-commands at a time, and answers with the digest of the kit's state and replies. Only one
-undoes changes to modules, so the two differ if an outcome depends on such a change.
+commands at a time, and answers with the digest of the kit's state and replies. One of them
+refuses changes to global state, as a worker does.
 """
 
 import atexit
@@ -76,7 +76,7 @@ class Replicas:
         if first != second:
             raise AssertionError(
                 f"{what} is not deterministic: its runs in two processes differed. Look in it, and "
-                "in what it calls, for a change to a global variable, id(), hash(), the repr of an "
+                "in what it calls, for a change to global state, id(), hash(), the repr of an "
                 "object, or a set that holds None, a NaN or objects that compare by identity."
             )
 
@@ -141,12 +141,14 @@ def serve() -> None:
                     entities, actions = pickle.loads(pickled)
                     app = application(entities, "test", actions=actions)
                     if sys.argv[1] == "worker":
-                        _module_state.keep_as_loaded(always_compares_all=True)
+                        _module_state.keep_as_loaded()
                     clusters[kit] = _native.MemoryCluster(app, workers)
                 else:
                     getattr(clusters[kit], method)(*args)
             answer = clusters[kit].digest()
         except Exception as error:
             answer = AssertionError(str(error)) if kit in clusters else ImportError(repr(error))
+        if problem := _module_state.keeper().last_problem:
+            answer, _module_state.keeper().last_problem = AssertionError(problem), None
         pickle.dump(answer, answers)
         answers.flush()

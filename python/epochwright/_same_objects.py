@@ -1,19 +1,15 @@
 """What follows from passing the caller's own objects in a call through `self`.
 
-A loop may pass one large value in each turn, which must not be walked each time. And a value that
-had to be converted is a copy, whose change its owner would never see.
+A loop may pass one large value in each turn, which must not be walked each time.
 """
 
-import copy
 import itertools
 from collections import deque
-from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
 
 from ._constraints import Check, Invalid
 from ._hints import member_names
-from ._stored import is_identical
 
 #: A value with more parts than this is large.
 _LARGE = 100
@@ -68,8 +64,3 @@ def _is_large(value: Any) -> bool:
         if len(parts) > _LARGE:
             return True
     return False
-
-
-def change_detector(value: Any) -> Callable[[], bool]:
-    before = copy.deepcopy(value)
-    return lambda: not is_identical(value, before)

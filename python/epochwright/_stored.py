@@ -203,3 +203,5 @@ def _is_same_number(written: Any, read: Any) -> bool:
 
 _comparer = _native.Comparer(_Splitters(), _is_same_number)
 is_identical = _comparer.is_identical
+#: Raises a `ValueError` unless two values are identical, apart from the classes of equal numbers.
+check_same = _comparer.check

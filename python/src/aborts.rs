@@ -12,7 +12,6 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyType, PyWeakrefReference};
 
 use crate::frame::Frame;
-use crate::reachability::is_unreachable;
 use crate::recursion::with_full_limit;
 
 /// Those that were made outside functions, such as a module's constants. Any function may raise them.
@@ -134,17 +133,4 @@ pub(crate) fn raise_caught_abort(py: Python<'_>) -> PyResult<()> {
     let raised = own.find(|abort| traceback_of(abort).is_some() || is_caught_by_c_code(abort));
     let raised = raised.or_else(|| shared(py).into_iter().find(|it| traceback_of(it).is_some()));
     raised.map_or(Ok(()), |abort| Err(PyErr::from_value(abort)))
-}
-
-/// Has `check` called when the running function returns, if anything else then holds a part of `original`.
-#[pyfunction]
-pub(crate) fn check_at_end(original: Py<PyAny>, check: Py<PyAny>) {
-    Frame::if_running(|frame| frame.last_checks.push([original, check]));
-}
-
-pub(crate) fn make_last_checks(py: Python<'_>) -> PyResult<()> {
-    let mut checks = Vec::new();
-    Frame::if_running(|frame| checks = std::mem::take(&mut frame.last_checks));
-    let mut due = checks.iter().filter(|[original, _]| !is_unreachable(original.bind(py)));
-    due.try_for_each(|[_, check]| check.call0(py).map(drop))
 }

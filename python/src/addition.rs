@@ -89,7 +89,7 @@ impl Addend {
         let (py, addend) = (this.py(), this.get());
         let plain = amount.cast_exact::<PyInt>().ok().and_then(|it| it.extract::<i64>().ok());
         let plain = plain.and_then(|it| if subtracts { it.checked_neg() } else { Some(it) });
-        let value = Frame::with(|frame| {
+        let value = Frame::with_engine(|frame| {
             frame.fields.addends.retain(|other| !other.is(this));
             let field = addend.field.bind(py);
             if let Some(value) = addend.value.get() {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use epochwright::glue::{FieldWriter, changed_kind, check_kept_encoded};
@@ -25,13 +24,9 @@ use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
 use crate::interrupt::{self, Interruptible};
-use crate::module_state::{
-    as_loaded, has_mixed_changes, name_changes, note_more_changes, tally, try_undoing,
-    untried_changes, were_runs_apart,
-};
-use crate::recursion::{OwnLimit, check_limit, with_own_limit};
+use crate::module_state::{as_loaded, in_turn, refuse_changes};
+use crate::recursion::{OwnLimit, with_own_limit};
 use crate::sorted_map::MapField;
-use crate::tape::{Recording, TapedScope};
 
 /// The least time between two tracebacks of one function.
 const REPORT_GAP: Duration = Duration::from_secs(1);
@@ -283,7 +278,7 @@ impl epochwright_engine::Application for Functions {
     }
 
     fn check_action(&self, action: usize, arguments: &[u8]) -> Result<(), String> {
-        attach(|py| as_loaded(py, None, || self.actions[action].0.get().check(arguments)).0)
+        attach(|py| as_loaded(py, || self.actions[action].0.get().check(arguments)).0)
     }
 
     fn continuation_parameter(&self, id: FunctionId, given: Given) -> Result<Option<&str>, String> {
@@ -317,40 +312,19 @@ impl epochwright_engine::Application for Functions {
         attach(|py| interrupt::raise(py, is_due));
     }
 
-    fn were_runs_apart(&self) -> bool {
-        were_runs_apart()
-    }
-
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
-        let function = self.functions[usize::from(invocation.function.0)].get();
-        let run = |py: Python<'_>, scope| {
-            let mut recording = Recording::of(scope);
-            let mut returned = self.run(py, invocation, &mut recording);
-            if !has_mixed_changes() {
-                returned = self.check_changes(py, invocation, &recording, returned);
-            }
-            // The engine judges such a call by a later run, which finds the caches filled.
-            let is_spoiled = has_mixed_changes() && returned != Err(Stop::Pending);
-            if is_spoiled { Err(Stop::out_of_stack()) } else { returned }
-        };
         with_own_limit(scope.stack_factor(), || {
-            match attach(|py| as_loaded(py, Some(&function.name), || run(py, scope))) {
-                (Ok(_), Some(problem)) => Err(Stop::abort("not_deterministic", problem)),
-                (returned, _) => returned,
-            }
+            attach(|py| in_turn(py, || self.run(py, invocation, scope)))
         })
     }
 }
-
-/// A longer run is not repeated to try undoing its changes, since that counts toward the call's time.
-const MAX_TRIED_TIME: Duration = Duration::from_millis(500);
 
 impl Functions {
     fn run(
         &self,
         py: Python<'_>,
         invocation: Invocation<'_>,
-        scope: &mut dyn TapedScope,
+        scope: &mut dyn Scope,
     ) -> Result<Json, Stop> {
         let index = usize::from(invocation.function.0);
         let function = self.functions[index].get();
@@ -367,7 +341,6 @@ impl Functions {
             changes: Default::default(),
             stop: None,
             aborts: Vec::new(),
-            last_checks: Vec::new(),
             printed: Default::default(),
         };
         let run = || {
@@ -381,7 +354,10 @@ impl Functions {
         let hidden = refuse_hidden_aborts(py);
         let returned = returned.and_then(|result| hidden.map_or(Ok(result), Err));
         frame.printed.flush(frame.scope);
-        frame.stop.map_or(returned, Err).map_err(|mut stop| {
+        let stop = frame.stop.take();
+        // What it holds may have finalizers.
+        drop(frame);
+        stop.or(refuse_changes(py)).map_or(returned, Err).map_err(|mut stop| {
             if let Stop::Abort(abort) = &mut stop {
                 remove_addresses(&mut abort.code);
                 remove_addresses(&mut abort.message);
@@ -389,81 +365,14 @@ impl Functions {
             stop
         })
     }
-
-    /// Checks that a function's changes to globals can be undone, and that it does not count on them.
-    fn check_changes(
-        &self,
-        py: Python<'_>,
-        invocation: Invocation<'_>,
-        recording: &Recording<'_>,
-        returned: Result<Json, Stop>,
-    ) -> Result<Json, Stop> {
-        let function = self.functions[usize::from(invocation.function.0)].get();
-        let Some(names) = name_changes(py).or_else(|| function.doubtful_changes.lock().clone())
-        else {
-            return returned;
-        };
-        let untried =
-            (recording.time_used() < MAX_TRIED_TIME).then(|| untried_changes(py)).flatten();
-        let returned = self.refuse_counting(py, invocation, recording, names, returned);
-        if let Some(changes) = untried
-            && check_limit().is_ok()
-            && !recording.is_interrupted()
-            && let Some(mut replay) = recording.replay()
-        {
-            try_undoing(&changes, || {
-                drop(self.run(py, invocation, &mut replay));
-                check_limit().is_ok() && !recording.is_interrupted()
-            });
-        }
-        returned
-    }
-
-    /// Runs a function that has changed a global once more, with that change in place. It aborts if
-    /// it then does something else, as one does that takes a number from a counter.
-    fn refuse_counting(
-        &self,
-        py: Python<'_>,
-        invocation: Invocation<'_>,
-        recording: &Recording<'_>,
-        names: String,
-        returned: Result<Json, Stop>,
-    ) -> Result<Json, Stop> {
-        let function = self.functions[usize::from(invocation.function.0)].get();
-        *function.doubtful_changes.lock() = Some(names.clone());
-        let result = check_limit().and(returned)?;
-        let is_harmless = recording.replay().is_none_or(|mut replay| {
-            let (before, again) = (tally(py), self.run(py, invocation, &mut replay));
-            // A cache may make other calls once it is filled. But it does not go on counting.
-            replay.has_same_outcome(&again, &result).unwrap_or_else(|| {
-                let counts_on = before.zip(tally(py)).is_some_and(|(before, after)| {
-                    // A cache may keep a result that was another call's, but in no variable.
-                    before != replay.tally_before_other_results.unwrap_or(after)
-                        || before.0 != after.0
-                });
-                !counts_on && !function.has_counted.load(Relaxed)
-            })
-        });
-        note_more_changes();
-        if is_harmless {
-            function.doubtful_changes.lock().take_if(|_| !function.has_counted.load(Relaxed));
-            return Ok(result);
-        }
-        // The engine discards an interrupted run, whatever it returns.
-        function.has_counted.fetch_or(!recording.is_interrupted(), Relaxed);
-        let message = format!(
-            "{} counts on its change to {names}, which no transaction keeps; use a field",
-            function.identity
-        );
-        Err(Stop::abort("not_deterministic", message))
-    }
 }
 
 /// Runs an export or the check of an upgrade. A function needs only one frame for each level of a value
 /// that it stores, and these need several, so their limit is a multiple of its own.
 fn read_stored<T>(read: impl FnOnce(Python<'_>) -> Result<T, String>) -> Result<T, String> {
     let _own = OwnLimit::begin(READER_LIMIT_FACTOR);
-    attach(|py| as_loaded(py, None, || isolated(py, || read(py))).0)
+    let (read, problem) = attach(|py| as_loaded(py, || isolated(py, || read(py))));
+    problem.map_or(read, Err)
 }
 
 pub(crate) fn is_stop(py: Python<'_>, error: &PyErr) -> bool {

@@ -25,6 +25,8 @@ const MAIN_STACK_BYTES: i64 = 64 << 20;
 type Arguments<'a, 'py> = (&'a Bound<'py, PyTuple>, Option<&'a Bound<'py, PyDict>>);
 
 thread_local! {
+    /// Unless this is set, the next three are empty. Most runs use no cache, and each isolates code often.
+    static IS_USED: Cell<bool> = const { Cell::new(false) };
     /// How many cached calls the running function is inside.
     static DEPTH: Cell<u32> = const { Cell::new(0) };
     static RUN_MEMORY: RefCell<Option<Py<PyDict>>> = const { RefCell::new(None) };
@@ -49,40 +51,63 @@ impl Property {
 /// Lets only the present run see this attribute.
 #[pyfunction]
 pub(crate) fn keep_for_this_run(attributes: Py<PyDict>, name: Py<PyString>) {
+    IS_USED.set(true);
     PROPERTIES.with_borrow_mut(|all| all.push(Property { attributes, name }));
 }
 
 /// While this lives, its thread's caches start empty. It holds those of the calling function.
 pub(crate) struct OwnMemory<'py> {
     py: Python<'py>,
+    outer: Option<Box<Memory<'py>>>,
+}
+
+#[derive(Default)]
+struct Memory<'py> {
     tables: Option<Py<PyDict>>,
     depth: u32,
     properties: Vec<(Bound<'py, PyAny>, Property)>,
 }
 
 impl<'py> OwnMemory<'py> {
+    #[inline]
     pub(crate) fn begin(py: Python<'py>) -> Self {
-        let taken = PROPERTIES.take().into_iter().filter_map(|it| Some((it.take(py)?, it)));
-        Self { py, tables: RUN_MEMORY.take(), depth: DEPTH.take(), properties: taken.collect() }
+        Self { py, outer: IS_USED.replace(false).then(|| Memory::take(py)) }
     }
 }
 
 impl Drop for OwnMemory<'_> {
+    #[inline]
     fn drop(&mut self) {
-        PROPERTIES.take().iter().for_each(|property| drop(property.take(self.py)));
-        for (value, Property { attributes, name }) in self.properties.drain(..) {
+        if IS_USED.get() || self.outer.is_some() {
+            self.outer.take().unwrap_or_default().put_back(self.py);
+        }
+    }
+}
+
+impl<'py> Memory<'py> {
+    fn take(py: Python<'py>) -> Box<Self> {
+        let taken = PROPERTIES.take().into_iter().filter_map(|it| Some((it.take(py)?, it)));
+        let (tables, depth) = (RUN_MEMORY.take(), DEPTH.take());
+        Box::new(Self { tables, depth, properties: taken.collect() })
+    }
+
+    fn put_back(self, py: Python<'py>) {
+        PROPERTIES.take().iter().for_each(|property| drop(property.take(py)));
+        IS_USED.set(self.tables.is_some());
+        for (value, Property { attributes, name }) in self.properties {
             // If this fails, the property is computed again.
-            let _ = attributes.bind(self.py).set_item(&name, value);
+            let _ = attributes.bind(py).set_item(&name, value);
             keep_for_this_run(attributes, name);
         }
         DEPTH.set(self.depth);
-        drop(RUN_MEMORY.replace(self.tables.take()));
+        drop(RUN_MEMORY.replace(self.tables));
     }
 }
 
 /// A dict that only the present run sees, and that is dropped when the run ends.
 fn run_memory(py: Python<'_>) -> Bound<'_, PyDict> {
     assert!(is_running(), "nothing would drop it");
+    IS_USED.set(true);
     let memory = RUN_MEMORY.take().map_or_else(|| PyDict::new(py), |it| it.into_bound(py));
     RUN_MEMORY.set(Some(memory.clone().unbind()));
     memory

@@ -10,8 +10,7 @@ use std::mem;
 use epochwright_engine::{FieldId, Stop};
 
 use crate::field::Fields;
-use crate::frame::Frame;
-use crate::module_state::{as_left_at, depth};
+use crate::frame::{Frame, isolated};
 
 thread_local! {
     /// Outermost first.
@@ -22,7 +21,6 @@ struct Waiting {
     entity_type: String,
     key: String,
     fields: Fields,
-    depth: usize,
     /// The fields that callees have used. The function cannot change them again while it waits.
     saved: Vec<FieldId>,
 }
@@ -33,20 +31,9 @@ pub(crate) struct Caller<'a>(&'a mut Fields);
 impl<'a> Caller<'a> {
     pub(crate) fn wait(entity_type: &str, key: &str, fields: &'a mut Fields) -> Self {
         let (entity_type, key) = (entity_type.into(), key.into());
-        let caller = Waiting {
-            entity_type,
-            key,
-            fields: mem::take(fields),
-            depth: depth(),
-            saved: Vec::new(),
-        };
+        let caller = Waiting { entity_type, key, fields: mem::take(fields), saved: Vec::new() };
         CALLERS.with_borrow_mut(|callers| callers.push(caller));
         Self(fields)
-    }
-
-    /// Returns the fields that callees have saved.
-    pub(crate) fn end(self) -> Vec<FieldId> {
-        CALLERS.with_borrow_mut(|it| mem::take(&mut it.last_mut().expect("it was pushed").saved))
     }
 
     /// Saves a field of each waiting function of the running one's entity, outermost first. Without a
@@ -56,15 +43,12 @@ impl<'a> Caller<'a> {
             let fields = CALLERS.with_borrow_mut(|callers| {
                 let it = &mut callers[place];
                 let is_same = it.key == frame.key && it.entity_type == frame.entity_type;
-                is_same.then(|| (mem::take(&mut it.fields), mem::take(&mut it.saved), it.depth))
+                is_same.then(|| (mem::take(&mut it.fields), mem::take(&mut it.saved)))
             });
-            let Some((mut fields, mut saved, depth)) = fields else { continue };
+            let Some((mut fields, mut saved)) = fields else { continue };
             let is_chosen = |id| field.is_none_or(|it| it == id) && !saved.contains(&id);
-            frame.scope.mute(true);
-            let (py, is_any_chosen) = (frame.py, fields.ids().any(is_chosen));
-            let save = || fields.save_chosen(py, frame.scope, is_chosen);
-            let result = if is_any_chosen { as_left_at(py, depth, save) } else { Ok(()) };
-            frame.scope.mute(false);
+            let result =
+                isolated(frame.py, || fields.save_chosen(frame.py, frame.scope, is_chosen));
             saved.extend(Vec::from_iter(fields.ids().chain(field).filter(|id| is_chosen(*id))));
             CALLERS.with_borrow_mut(|it| (it[place].fields, it[place].saved) = (fields, saved));
             result?;

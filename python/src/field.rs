@@ -16,11 +16,10 @@ use smallvec::SmallVec;
 use crate::addition::{Addend, Additions};
 use crate::application::{bad_json, exit_if_out_of_memory};
 use crate::callers::Caller;
-use crate::frame::Frame;
+use crate::frame::{Frame, isolated};
 use crate::proof::Proof;
 use crate::reachability::is_unreachable;
 use crate::recursion::check_limit;
-use crate::tape::TapedScope;
 
 /// The descriptor that stands in for one field in its class.
 #[pyclass(frozen, module = "epochwright._native")]
@@ -103,7 +102,7 @@ impl Field {
             return field.decode.call1(py, (&field.default,));
         }
         let integer = field.additions.as_ref().map(|it| it.get().here(py, field.id)).transpose()?;
-        Frame::with(|frame| {
+        Frame::with_engine(|frame| {
             field.begin_use(frame, entity)?;
             match integer.flatten().filter(|_| !frame.fields.is_in_use(this)) {
                 Some(integer) => {
@@ -125,7 +124,7 @@ impl Field {
         if Addend::is_done(value.bind(this.py())) {
             return Ok(());
         }
-        Frame::with(|frame| {
+        Frame::with_engine(|frame| {
             let field = this.get();
             if field.is_final {
                 let message =
@@ -197,7 +196,6 @@ impl Field {
             as_read: None,
             stored_as,
             set: false,
-            was_written_in_call: false,
             changes,
         };
         let unreadable = |error: PyErr| {
@@ -285,8 +283,6 @@ struct Slot {
     stored_as: Option<FieldId>,
     /// It was assigned since the last save.
     set: bool,
-    /// It was saved since the function's last call began.
-    was_written_in_call: bool,
     /// While the value is a watched default: an item for each change in place.
     changes: Option<Py<PyList>>,
 }
@@ -405,7 +401,7 @@ impl Fields {
         if let Some(slot) = self.current.iter().find(|slot| slot.field.is(field)) {
             return Ok(slot.value.clone_ref(field.py()));
         }
-        let slot = Field::load(field, scope)?;
+        let slot = isolated(field.py(), || Field::load(field, scope))?;
         let value = slot.value.clone_ref(field.py());
         if field.get().is_sealed {
             self.sealed.push(value.clone_ref(field.py()));
@@ -425,7 +421,6 @@ impl Fields {
                     as_read: None,
                     stored_as: None,
                     set: true,
-                    was_written_in_call: false,
                     changes: None,
                 });
             }
@@ -462,27 +457,6 @@ impl Fields {
         self.current.iter().chain(&self.outdated).map(|slot| slot.field.get().id)
     }
 
-    /// Counts what callees have written of these fields as written by this function.
-    pub(crate) fn note_saved_by_callees(
-        &mut self,
-        py: Python<'_>,
-        scope: &mut dyn TapedScope,
-        saved: Vec<FieldId>,
-    ) -> Result<(), Stop> {
-        let left = scope.left_to_save(saved);
-        if !left.is_empty() {
-            scope.mute(true);
-            self.save_chosen(py, scope, |id| left.contains(&id))?;
-            scope.mute(false);
-        }
-        for slot in self.current.iter().filter(|slot| slot.was_written_in_call) {
-            slot.stored
-                .iter()
-                .for_each(|it| scope.note_write(slot.field.get().id, it.as_bytes(py)));
-        }
-        Ok(())
-    }
-
     /// Comes before each call. Saves only the fields that cannot change in place, which costs nothing unless
     /// one was assigned. Returns whether there are others.
     pub(crate) fn save_immutable(
@@ -491,7 +465,6 @@ impl Fields {
         scope: &mut dyn Scope,
     ) -> Result<bool, Stop> {
         self.save_where(py, scope, Field::is_immutable)?;
-        self.current.iter_mut().for_each(|slot| slot.was_written_in_call = false);
         let mut all = self.current.iter().chain(&self.outdated);
         Ok(all.any(|slot| !slot.field.get().is_immutable()))
     }
@@ -536,7 +509,7 @@ impl Fields {
                 scope.write(field.id, bytes.as_bytes(py));
                 field.ids[..field.converters.len()].iter().for_each(|id| scope.erase(FieldId(*id)));
                 (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);
-                (slot.as_read, slot.was_written_in_call) = (read, true);
+                slot.as_read = read;
                 if field.is_sealed {
                     self.sealed.push(slot.value.clone_ref(py));
                 }

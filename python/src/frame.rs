@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
 
-use epochwright_engine::{Application, FunctionId, Invocation, Json, Stop};
+use epochwright_engine::{Application, FunctionId, Invocation, Json, Scope, Stop};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
@@ -16,10 +16,10 @@ use crate::callers::Caller;
 use crate::field::Fields;
 use crate::interpreter::{NewContext, in_new_context, without_exception};
 use crate::interrupt::Interruptible;
+use crate::module_state::refuse_changes;
 use crate::output::PartialLine;
 use crate::read_only::Changes;
 use crate::recursion::{OwnLimit, check_limit, with_full_limit};
-use crate::tape::TapedScope;
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
 create_exception!(epochwright, Aborting, PyBaseException, "Ends a run whose transaction aborts.");
@@ -32,15 +32,13 @@ pub(crate) struct Frame<'a> {
     pub(crate) entity: &'a Py<PyAny>,
     pub(crate) entity_type: &'a str,
     pub(crate) key: &'a str,
-    pub(crate) scope: &'a mut dyn TapedScope,
+    pub(crate) scope: &'a mut dyn Scope,
     pub(crate) fields: Fields,
     pub(crate) changes: Changes,
     /// The first stop, which decides the outcome.
     pub(crate) stop: Option<Stop>,
     /// The `Abort`s that were made while it ran. One that was raised counts even if it was caught.
     pub(crate) aborts: Vec<Py<PyAny>>,
-    /// See [`check_at_end`](crate::aborts::check_at_end).
-    pub(crate) last_checks: Vec<[Py<PyAny>; 2]>,
     pub(crate) printed: PartialLine,
 }
 
@@ -140,7 +138,7 @@ impl Frame<'_> {
         Self::with_engine(|frame| isolated(frame.py, || use_frame(frame)))
     }
 
-    /// Like [`with`](Self::with), for code that runs no Python and so needs no isolation.
+    /// Like [`with`](Self::with), for code that runs no Python, or has it [`isolated`] itself.
     #[allow(unsafe_code)]
     pub(crate) fn with_engine<T>(
         use_frame: impl FnOnce(&mut Frame<'_>) -> Result<T, Stop>,
@@ -157,8 +155,7 @@ impl Frame<'_> {
         // only one. `use_frame` must accept any lifetime, so it can neither keep a part of the
         // frame nor put something shorter-lived into it.
         let frame = unsafe { frame.as_mut() };
-        let may_go_on = if frame.scope.has_strayed() { Err(Stop::Pending) } else { check_limit() };
-        may_go_on.and_then(|()| use_frame(frame)).map_err(|stop| {
+        check_limit().and_then(|()| use_frame(frame)).map_err(|stop| {
             let error = match &stop {
                 Stop::Pending => Pending::new_err(()),
                 Stop::Abort(abort) => Aborting::new_err(abort.code.clone()),
@@ -201,13 +198,13 @@ impl Frame<'_> {
             self.fields.save_existence(py, self.scope)?;
         }
         check_limit()?;
+        refuse_changes(py).map_or(Ok(()), Err)?;
         let revision = self.scope.revision();
         let caller =
             has_unsaved.then(|| Caller::wait(self.entity_type, self.key, &mut self.fields));
         let result = self.scope.call(Invocation { function, key, arguments, result_used });
-        let saved = caller.map(Caller::end).unwrap_or_default();
+        drop(caller);
         let result = result?;
-        self.fields.note_saved_by_callees(py, self.scope, saved)?;
         if self.scope.revision() != revision {
             self.fields.expire(py, self.scope)?;
         }

@@ -1,15 +1,13 @@
 //! One Python function: how the engine runs it, and how other functions call it.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 
 use epochwright_engine::{Invocation, Json, Stop};
-use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyTuple};
 use serde_json::value::RawValue;
 
-use crate::aborts::{make_last_checks, raise_caught_abort};
+use crate::aborts::raise_caught_abort;
 use crate::frame::{Frame, isolated};
 use crate::module_state::as_loaded;
 use crate::proof::Proof;
@@ -18,7 +16,6 @@ use crate::read_only;
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Function {
     pub(crate) identity: epochwright_engine::Function,
-    pub(crate) name: Py<PyString>,
     read_only: bool,
     /// What the method gets as `self`.
     pub(crate) instance: Py<PyAny>,
@@ -39,11 +36,6 @@ pub(crate) struct Function {
     /// A gateway's stand-in for [`Function::check`], which raises if that takes too long.
     pub(crate) limited_check: OnceLock<Py<PyAny>>,
     pub(crate) arguments_shape: String,
-    /// The globals that it has changed, until a second run has shown that to be harmless. A change that
-    /// cannot be undone is noticed only once.
-    pub(crate) doubtful_changes: Mutex<Option<String>>,
-    /// It has aborted for such a change, so the doubt stays.
-    pub(crate) has_counted: AtomicBool,
 }
 
 #[pymethods]
@@ -74,7 +66,6 @@ impl Function {
     ) -> Self {
         let identity = epochwright_engine::Function { entity, name, internal };
         Self {
-            name: Python::attach(|py| PyString::new(py, &identity.name).unbind()),
             identity,
             read_only,
             instance,
@@ -90,16 +81,13 @@ impl Function {
             decode_result,
             limited_check: OnceLock::new(),
             arguments_shape,
-            doubtful_changes: Mutex::default(),
-            has_counted: AtomicBool::new(false),
         }
     }
 
     /// What is wrong with these arguments, if anything.
     pub(crate) fn check(&self, py: Python<'_>, arguments: &[u8]) -> Option<String> {
-        as_loaded(py, Some(&self.name), || isolated(py, || self.parse(py, arguments).map(drop)))
-            .0
-            .err()
+        // A change to a global is only undone here. The worker sees it too, and aborts the call.
+        as_loaded(py, || isolated(py, || self.parse(py, arguments).map(drop))).0.err()
     }
 
     fn limit_check(&self, stand_in: Py<PyAny>) {
@@ -132,7 +120,9 @@ impl Function {
             }
             let result = match function.decode_result.call1(py, (PyBytes::new(py, &json),)) {
                 Ok(_) if json.last() == Some(&epochwright_engine::ONLY_FOR_CLIENTS) => {
-                    Err("it would be read as another value".into())
+                    Err("it would be read as another value; declare the result's type, and return \
+                         exactly those classes, with no `ZoneInfo` in a `datetime`"
+                        .into())
                 }
                 result => result.map_err(|error| error.value(py).to_string()),
             };
@@ -214,7 +204,6 @@ impl Function {
         };
         let result = self.method.bind(py).call1(arguments.cast::<PyTuple>()?)?;
         raise_caught_abort(py)?;
-        make_last_checks(py)?;
         Frame::with(|frame| {
             frame.fields.save(py, frame.scope)?;
             if self.read_only && frame.has_changed() {

@@ -7,7 +7,7 @@
 //! Invariants:
 //!
 //! - No mutable object outlives a run. A mutable field is decoded afresh for each one, and only
-//!   values that cannot change are shared. A run's changes to the application's modules are undone.
+//!   values that cannot change are shared. A run that changes the application's modules aborts.
 //! - A changed field is written before a callee uses it, and read again after a call that came
 //!   back to the entity and changed it.
 //! - A function inherits no recursion depth, context variables or exception from its caller, since
@@ -47,7 +47,6 @@ mod recursion;
 mod sorted_map;
 mod stamp;
 mod tables;
-mod tape;
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -112,7 +111,7 @@ fn warn(text: &str) {
 mod _native {
     #[pymodule_export]
     use super::{
-        aborts::{ClassBuilder, check_at_end, note_abort, watch_abort_classes},
+        aborts::{ClassBuilder, note_abort, watch_abort_classes},
         action::Action,
         addition::Additions,
         application::{Application, check_kept},
@@ -132,14 +131,13 @@ mod _native {
         job::{JobSource, cancel_job},
         kit::MemoryCluster,
         main, memory_file,
-        module_state::{add_stamp, import_apart, keep_modules, renew_stamp, touch_stamp},
+        module_state::{import_apart, keep_modules, set_stamp},
         output::{log, write_output},
         proof::Proof,
         read_only::call_read_only,
         recursion::{add_frames, call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},
-        stamp::dict_version,
-        tables::{SetTable, change_count, entries_after, swap_deques},
+        tables::SetTable,
         warn,
     };
 

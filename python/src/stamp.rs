@@ -50,62 +50,70 @@ pub(crate) struct Stamp {
     entries: Option<Box<[[usize; 2]]>>,
 }
 
-#[derive(Clone, Copy)]
+/// Stamps by number.
+pub(crate) struct StampList {
+    stamps: Vec<Stamp>,
+    /// It is dropped whenever a stamp is.
+    summary: Option<Summary>,
+}
+
+/// Tells quickly that all stamps hold.
+#[derive(Default)]
 struct Summary {
-    address: usize,
-    copy: [u8; WORD],
+    /// The address and the copy of each word of the small stamps, in the order of their spans.
+    words: Vec<(usize, [u8; WORD])>,
+    /// The numbers of the others.
+    large: Vec<usize>,
 }
 
 impl Summary {
-    /// It never holds.
-    const NONE: Self = Self { address: 0, copy: [0; WORD] };
-
-    /// # Safety
-    /// Its stamp must be alive.
-    unsafe fn holds(self, _: Python<'_>) -> bool {
-        let word = std::ptr::with_exposed_provenance::<[u8; WORD]>(self.address);
-        // SAFETY: a stamp's first span lies in its object.
-        self.address != 0 && unsafe { *word } == self.copy
+    fn of(stamps: &[Stamp]) -> Self {
+        let mut summary = Self::default();
+        for (number, stamp) in stamps.iter().enumerate() {
+            let is_small = |it: &Span| it.copy.len().is_multiple_of(WORD) && it.copy.len() <= 64;
+            if stamp.entries.is_some() || !stamp.spans.iter().all(is_small) {
+                summary.large.push(number);
+                continue;
+            }
+            for span in &stamp.spans {
+                let addresses = (span.address..).step_by(WORD);
+                summary.words.extend(addresses.zip(span.copy.as_chunks().0.iter().copied()));
+            }
+        }
+        summary
     }
-}
-
-/// Many stamps, some of which have been taken out.
-pub(crate) struct StampList {
-    stamps: Vec<Option<Stamp>>,
-    summaries: Vec<Summary>,
 }
 
 impl StampList {
-    pub(crate) const EMPTY: Self = Self { stamps: Vec::new(), summaries: Vec::new() };
+    pub(crate) const EMPTY: Self = Self { stamps: Vec::new(), summary: None };
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.stamps.is_empty()
+    /// `number` is in use or else the next. Returns the stamp that had it.
+    pub(crate) fn set(&mut self, number: usize, stamp: Stamp) -> Option<Stamp> {
+        self.summary = None;
+        if number == self.stamps.len() {
+            self.stamps.push(stamp);
+            return None;
+        }
+        Some(std::mem::replace(&mut self.stamps[number], stamp))
     }
 
-    /// Returns its index.
-    pub(crate) fn push(&mut self, stamp: Stamp) -> usize {
-        self.summaries.push(stamp.summary());
-        self.stamps.push(Some(stamp));
-        self.stamps.len() - 1
-    }
-
-    pub(crate) fn replace(&mut self, index: usize, stamp: Option<Stamp>) -> Option<Stamp> {
-        self.summaries[index] = stamp.as_ref().map_or(Summary::NONE, Stamp::summary);
-        std::mem::replace(&mut self.stamps[index], stamp)
-    }
-
-    pub(crate) fn holds(&self, py: Python<'_>, index: usize) -> bool {
-        self.stamps[index].as_ref().is_none_or(|it| it.holds(py))
-    }
-
-    /// The indexes of those that no longer hold.
-    pub(crate) fn differing(&self, py: Python<'_>) -> impl Iterator<Item = usize> {
-        // SAFETY: each summary is that of the stamp beside it.
-        let unsure =
-            self.summaries.iter().enumerate().filter(move |(_, it)| !unsafe { it.holds(py) });
-        unsure
-            .map(|(at, _)| at)
-            .filter(move |at| self.stamps[*at].as_ref().is_some_and(|it| !it.holds(py)))
+    /// The numbers of those that no longer hold.
+    pub(crate) fn differing(&mut self, py: Python<'_>) -> Vec<usize> {
+        let Self { stamps, summary } = self;
+        let Summary { words, large } = summary.get_or_insert_with(|| Summary::of(stamps));
+        let is_same = |(address, copy): &(usize, [u8; WORD])| {
+            // SAFETY: as in `Stamp::holds`, since the stamps are alive and the first difference ends this.
+            unsafe { *std::ptr::with_exposed_provenance::<[u8; WORD]>(*address) == *copy }
+        };
+        // A loop over arrays is unrolled, and this one runs several times for each transaction.
+        let (rows, rest) = words.as_chunks::<8>();
+        if rows.iter().all(|row| row.iter().all(is_same))
+            && rest.iter().all(is_same)
+            && large.iter().all(|number| stamps[*number].holds(py))
+        {
+            return Vec::new();
+        }
+        (0..stamps.len()).filter(|number| !stamps[*number].holds(py)).collect()
     }
 }
 
@@ -117,13 +125,6 @@ fn version_of(dict: &Bound<'_, PyDict>) -> Option<*const u64> {
             (ffi::Py_Version >> 16 & 0xff, !(*words.add(DICT_VALUES)).is_null());
         (minor < 13 || (minor == 13 && !is_split)).then(|| words.add(DICT_VERSION).cast())
     }
-}
-
-/// A number that changes whenever the dict does, if the interpreter keeps one.
-#[pyfunction]
-pub(crate) fn dict_version(dict: &Bound<'_, PyDict>) -> Option<u64> {
-    // SAFETY: it lies in the dict.
-    version_of(dict).map(|version| unsafe { *version })
 }
 
 impl Stamp {
@@ -154,6 +155,7 @@ impl Stamp {
                 "set" => {
                     let set = &*object.cast::<PySet>()?.as_ptr().cast::<SetObject>();
                     stamp.cover(&raw const set.sizes, size_of_val(&set.sizes));
+                    stamp.cover(&raw const set.finger, WORD);
                     stamp.cover(set.sizes.table, size_of_val(set.slots()));
                 }
                 "deque" => {
@@ -186,39 +188,25 @@ impl Stamp {
             return unsafe { self.cover(version, WORD) };
         }
         let mut entries = Vec::new();
-        for_each_entry(dict, |_, entry| entries.push(entry.map(|it| it.addr())));
+        for_each_entry(dict, |entry| entries.push(entry.map(|it| it.addr())));
         self.entries = Some(entries.into());
     }
 
-    #[inline]
-    pub(crate) fn holds(&self, py: Python<'_>) -> bool {
+    fn holds(&self, py: Python<'_>) -> bool {
         let is_same = |Span { address, copy }: &Span| {
             let start = std::ptr::with_exposed_provenance::<u8>(*address);
             // SAFETY: the object is alive, and the earlier spans show that it still has this memory.
-            let present = unsafe { slice::from_raw_parts(start, copy.len()) };
-            // Most are one word, which takes no call of `memcmp`.
-            copy.as_array::<WORD>().map_or_else(|| present == &copy[..], |word| present == word)
+            unsafe { slice::from_raw_parts(start, copy.len()) == &copy[..] }
         };
         self.spans.iter().all(is_same)
             && self.entries.as_ref().is_none_or(|entries| {
                 let (mut expected, mut is_same) = (entries.iter(), true);
                 // SAFETY: only a dict's stamp has entries.
-                for_each_entry(unsafe { self.object.bind(py).cast_unchecked() }, |_, entry| {
+                for_each_entry(unsafe { self.object.bind(py).cast_unchecked() }, |entry| {
                     is_same &= expected.next() == Some(&entry.map(|it| it.addr()));
                 });
                 is_same && expected.next().is_none()
             })
-    }
-
-    /// A much smaller stamp that holds only if this one does.
-    fn summary(&self) -> Summary {
-        match (&self.spans[..], &self.entries) {
-            ([span], None) => span
-                .copy
-                .as_array()
-                .map_or(Summary::NONE, |copy| Summary { address: span.address, copy: *copy }),
-            _ => Summary::NONE,
-        }
     }
 
     /// The time that [`holds`](Self::holds) takes, as a multiple of the least.

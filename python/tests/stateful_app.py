@@ -1,19 +1,28 @@
 # mypy: ignore-errors
 """An application with every kind of state that a module can hold."""
 
+import abc
+import contextlib
+import copy
+import ctypes
 import dataclasses
+import decimal
 import enum
 import functools
+import hashlib
 import heapq
 import importlib
+import io
 import itertools
 import logging
+import pathlib
+import queue
 import random
 import string
 import sys
 import threading
 import types
-from collections import Counter, OrderedDict, defaultdict, deque
+from collections import ChainMap, Counter, OrderedDict, defaultdict, deque
 from typing import ClassVar, NamedTuple
 from urllib.parse import urlparse
 
@@ -22,11 +31,11 @@ import pydantic
 
 from epochwright import Abort, Entity
 
-USED_BY_SCRIPTS = (Abort, heapq)
+USED_BY_SCRIPTS = (Abort, copy, heapq)
 
 
 class Plain:
-    count, shared, __registry__ = 0, [], []
+    count, shared, __registry__, __instance__ = 0, [], [], None
 
     def __init__(self):
         self.value = 1
@@ -92,13 +101,43 @@ def lazy(name="late"):
     return importlib.import_module(name)
 
 
-def gross(net):
-    if not getattr(gross, "is_filled", False):
-        TAXES["vat"] = 19
-        gross.is_filled = True
-    return net + TAXES.get("vat", 0)
+@functools.lru_cache(3)
+def price(item):
+    return item
 
 
+@functools.singledispatch
+def shown(value):
+    return str(value)
+
+
+@contextlib.contextmanager
+def tracing():
+    yield
+
+
+@tracing()
+def traced(): ...
+
+
+class Rule(abc.ABC): ...  # noqa: B024
+
+
+class Settings:
+    @functools.cached_property
+    def total(self):
+        return 5
+
+
+Rights = enum.Flag("Rights", "READ WRITE")
+SETTINGS, FOLDER, CONTEXT = Settings(), pathlib.PurePath("a/b"), decimal.Context()
+LOCK, EVENT, WAITING = threading.Lock(), threading.Event(), queue.Queue()
+HASH, SIMPLE, TEXT = hashlib.sha256(), queue.SimpleQueue(), io.StringIO()
+LAYERS, VIEW = ChainMap({"a": 1}), memoryview(bytearray(1))
+C_NUMBER = ctypes.c_int()
+BEHIND = {"a": 1}
+SHOWN, HIDDEN = types.MappingProxyType(BEHIND), types.MappingProxyType({"a": []})
+QUEUES = [OrderedDict(size=n) for n in range(300)]
 TABLE, NESTED, HEAP, NUMBERS = {"a": 1, "b": 2}, ({"rows": []},), [1, 2], {8, 1, 1024, 65}
 RATES = defaultdict(int, gone=0, a=50, b=30, c=20)
 del RATES["gone"]
@@ -106,7 +145,7 @@ RECENT, COUNTS, QUEUE, BYTES = OrderedDict(a=1, b=2), Counter("a"), deque(range(
 PLAIN, SLOTTED, STRUCT, MODEL = Plain(), Slotted(), Struct(), Model()
 SPACE, LOCAL, DICE = types.SimpleNamespace(value=1), threading.local(), random.Random(1)
 TICKETS, next_ticket = itertools.count(), itertools.count().__next__
-COUNT, NOTHING, TAXES, PLUGINS = 0, None, {}, {}
+COUNT, TAXES, PLUGINS = 0, {}, {}
 ZONES = defaultdict(list, {n: [n] for n in range(300)})
 GREETING, LOG = Greeting(""), logging.getLogger("shop")
 FEES = [defaultdict(int, de=n) for n in range(300)]

@@ -100,7 +100,7 @@ def test_nor_its_callers_cached_property():
 
 
 def test_what_was_loaded_serves_only_arguments_that_are_alike_and_cannot_be_cleared():
-    ada = Kit(Wallet).entity(Wallet, "ada")
+    ada = Kit(Wallet, compare_processes=False).entity(Wallet, "ada")
     unlike = "[shown(True), shown(PureWindowsPath('A')), shown(Caseless('A')), shown.cache_clear()]"
     assert ada.run(unlike) == ["True", "A", "A", None]
     computed.clear()
@@ -108,15 +108,11 @@ def test_what_was_loaded_serves_only_arguments_that_are_alike_and_cannot_be_clea
     assert not computed
 
 
-OWN_CACHE = """
+SUMS = """
 from epochwright import Entity
 
-TOTALS = {0: 0}
-
 def total(n):
-    if n not in TOTALS:
-        TOTALS[n] = n + total(n - 1)
-    return TOTALS[n]
+    return n and n + total(n - 1)
 
 class Sums(Entity):
     calls: int = 0
@@ -134,7 +130,7 @@ def test_running_out_of_frames_is_final_and_has_no_effect(tmp_path):
         except Aborted as abort:
             return abort.code
 
-    (app := tmp_path / "app.py").write_text(OWN_CACHE)
+    (app := tmp_path / "app.py").write_text(SUMS)
     steps = [*enumerate([3000, *range(300, 3001, 300)])]
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
         replies = [total(str(id), n) for id, n in steps]

@@ -39,7 +39,6 @@ AMBIENT = {
 }
 USED_BY_EVAL = (os, platform, random, resource, secrets, time, uuid, UTC, date, datetime)
 counter = itertools.count()
-WARM: list[None] = []
 
 
 def where() -> str:
@@ -103,10 +102,12 @@ def test_the_kit_fails_if_what_is_meant_for_a_log_becomes_a_result(expression: s
         Kit(Oracle).entity(Oracle, "a").tell(expression)
 
 
-def test_the_kit_fails_if_only_its_other_processes_find_a_difference() -> None:
-    WARM.append(None)
+def test_the_kit_fails_if_only_its_other_processes_find_a_difference(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(os, "warm", 1, raising=False)
     with pytest.raises(AssertionError, match="other processes, oracle.tell is not deterministic"):
-        Kit(Oracle).entity(Oracle, "a").tell("1 if WARM else WARM.append(None) or 0")
+        Kit(Oracle).entity(Oracle, "a").tell("getattr(os, 'warm', 0) or setattr(os, 'warm', 1)")
 
 
 def test_the_kit_compares_what_timers_do() -> None:

@@ -302,10 +302,11 @@ class Ledger(Entity):
         return f"{kind is Kind.REFUND} {prices[0] * 3}"
 
     def refund(self) -> str:
-        return f"{self.book('refund', ['12'], counts := Counter(booked=1))} {counts['booked']}"
+        booked = self.book(Kind.REFUND, [Decimal(12)], counts := Counter(booked=1))
+        return f"{booked} {counts['booked']}"
 
 
-def test_plain_data_takes_the_declared_class_and_the_rest_is_not_copied():
+def test_a_subclass_is_not_copied():
     assert Kit(Ledger).entity(Ledger, "a").refund() == "True 36 2"
 
 
@@ -324,8 +325,10 @@ SAME, REFUSED = object(), object()
         (Annotated[list[Any], Meta(max_length=3)], [b"a", {1: 2}], SAME),
         (list[float], (float("inf"), 1), SAME),
         (AwareDatetime | None, datetime(2030, 1, 1, tzinfo=ZoneInfo("Europe/Paris")), SAME),
-        (set[str], ["a", "a"], {"a"}),
-        (Euros, {"cents": 5}, Euros(5)),
+        (tuple[Decimal, ...], (1,), (Decimal(1),)),
+        (set[str], ["a", "a"], REFUSED),
+        (Kind, "refund", REFUSED),
+        (Euros, {"cents": 5}, REFUSED),
         (Euros, {"cents": 5, "currency": "JPY"}, REFUSED),
         (Euros, Line(5, "buy"), REFUSED),
         (Kind, enum.Enum("Other", {"CHARGE": "refund"}).CHARGE, REFUSED),
@@ -371,14 +374,11 @@ class Book(Entity):
     def same(self, names: set[str]) -> set[str]:
         return names
 
-    def corners(self) -> list[tuple[int, int]]:
-        return [(0, 0), [1, 1]]
-
     def mean(self, prices: list[Decimal]) -> str:
         return str(sum(prices) / len(prices))
 
-    def members(self, is_new: bool) -> set[str]:
-        return [*self.names] if is_new else self.names
+    def members(self) -> set[str]:
+        return self.names
 
     def extend(self, lines: list[Line], cents: Any) -> None:
         lines.append(Counted(cents, "buy"))
@@ -398,15 +398,15 @@ class Counted(Line):
 
 def test_a_change_to_what_was_passed_is_kept_or_aborts():
     book = Kit(Book).entity(Book, "a")
-    assert book.run("self.owed.update(bo=0, cy=0); self.credit(self.owed)['cy'] += 1") == 31
-    book.run("self.members(True).add('bo'); 'bo' in self.members(False)")
-    book.run("self.corners().append((5, 5))")
+    credit = "self.credit(self.owed)['cy'] += 1"
+    assert book.run(f"self.owed.update(bo=Decimal(), cy=Decimal()); {credit}") == 31
     for code in (
+        f"self.owed.update(bo=0); {credit}",
         "self.enrol(self.names)",
         "self.same(self.names).add('bo')",
-        "self.members(False).add('bo')",
+        "self.members().add('bo')",
     ):
-        with pytest.raises(Aborted, match="the copy was changed"):
+        with pytest.raises(Aborted, match="unreadable.*exactly the declared classes"):
             book.run(code)
 
 
@@ -432,14 +432,14 @@ def test_that_holds_for_every_kind_of_record(hint: Any, value: Any) -> None:
             return int(jar is NO_JAR)
 
     desk = Kit(Desk, compare_processes=False).entity(Desk, "a")
-    with pytest.raises(Aborted, match="the copy was changed"):
+    with pytest.raises(Aborted, match="a change to the copy would be lost"):
         desk.run(True)
     assert desk.run(False) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=Aborted, reason="L41: an `int` in a list is not converted")
-def test_whole_numbers_in_a_list_of_decimals_divide_as_decimals():
-    Kit(Book).entity(Book, "a").run("assert self.mean([10, 0, 0]) == str(Decimal(10) / 3)")
+def test_whole_numbers_in_a_list_of_decimals_never_divide_as_floats():
+    with pytest.raises(Aborted, match="such as `Decimal.0.` for `0`"):
+        Kit(Book).entity(Book, "a").run("self.mean([10, 0, 0])")
 
 
 def test_a_loop_walks_a_large_argument_once_and_then_only_what_it_gains():

@@ -86,26 +86,27 @@ def reordered() -> dict[str, int]:
     return counts
 
 
-def nested(depth: int) -> tuple[Any, ...]:
-    tree: tuple[Any, ...] = ()
+def nested(depth: int) -> list[Any]:
+    tree: list[Any] = []
     for _ in range(depth):
-        tree = (tree,)
+        tree = [tree]
     return tree
 
 
+PARIS = ZoneInfo("Europe/Paris")
 #: The first values fit their parameters without a loss, and the others do not.
 PASSED: dict[str, list[Any]] = {
     "number": [2**53, 2**53 + 1],
-    "seats": [[Seat(1)], (Box(1, 2),), {Box(1, 2)}, "text"],
-    "chosen": [[Seat(2), Seat(1)], {Box(1, 2)}],
-    "orders": [[Order(Card(1)), Order(Cash(2))]],
-    "tree": [nested(600)],
+    "seats": [(Seat(1),), [Seat(1)], (Box(1, 2),), {Box(1, 2)}, "text"],
+    "chosen": [frozenset([Seat(2), Seat(1)]), [Seat(1)], frozenset([Box(1, 2)])],
+    "orders": [frozenset([Order(Card(1)), Order(Cash(2))])],
+    "tree": [(nested(600),), ((),)],
     "price": [Price(0), Price(1), Price(0, ["vat"]), Price(0, seat=Box(1, 2))],
-    "counts": [OrderedDict(b=2, a=1), reordered()],
+    "counts": [{"b": 2, "a": 1}, OrderedDict(b=2, a=1), reordered()],
     "size": [{"height": 2, "width": 1}],
-    "opens": [time(9, tzinfo=UTC), time(9, tzinfo=ZoneInfo("Europe/Paris"))],
-    "ends": [datetime(2027, 10, 31, 2, 30, fold=1, tzinfo=ZoneInfo("Europe/Paris"))],
-    "anything": [{"1": (2,)}, {1: 2}, {1: 2, "1": 3}],
+    "opens": [time(9, tzinfo=UTC), time(9, tzinfo=PARIS)],
+    "ends": [datetime(2027, 10, 31, 2, 30, fold=1, tzinfo=it) for it in (UTC, PARIS)],
+    "anything": [{"1": [2]}, {"1": (2,)}, {1: 2}, {1: 2, "1": 3}],
     "time": [datetime(2030, 1, 1, tzinfo=timezone(timedelta(seconds=it))) for it in (60, 30)],
 }
 

@@ -1,14 +1,12 @@
 """Open bugs that need no timing to show. Each test is expected to fail, and only in `promise`."""
 
 from contextlib import suppress
-from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 
 from cluster import clock_moved, up, wait_until
-from epochwright import Client, Entity
-from epochwright.testing import Kit
+from epochwright import Client
 
 
 class BrokenPromise(Exception):
@@ -53,19 +51,3 @@ def test_a_start_with_a_clock_two_days_ahead_runs_no_timer_early(tmp_path: Path)
         with suppress(AssertionError):  # Once the bug is fixed, this wait is in vain.
             wait_until(alarm.get)
         promise(alarm.get(), [])
-
-
-@dataclass
-class Line:
-    cents: int
-    count: int = 1
-
-
-class Till(Entity):
-    def echo(self, line: Line) -> Line:
-        return line
-
-
-@known_issue("W143: msgspec writes only the members that an instance has itself")
-def test_a_result_has_the_members_that_its_argument_left_out() -> None:
-    promise(Kit(Till).entity("till", "a").echo(line={"cents": 5}), {"cents": 5, "count": 1})

@@ -3,11 +3,12 @@
 
 import enum
 import random
+import re
 from collections import Counter, OrderedDict
 from dataclasses import make_dataclass
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
-from typing import Any, TypedDict, get_args
+from typing import Annotated, Any, TypedDict, get_args
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
@@ -260,9 +261,10 @@ class Fan(BaseModel):
         (dict[str, Any], {"a": (1,), "b": Counter("x")}, {"a": [1], "b": {"x": 1}}),
     ],
 )
-def test_plain_data_takes_the_declared_class_unless_it_loses_a_part(hint, value, expected):
+def test_only_plain_data_from_outside_takes_the_declared_class(hint, value, expected):
     found = travel(hint, value)
-    for way in {*WAYS} - {"field", "event", "reply" if "guests" in repr(value) else ""}:
+    assert found.keys() <= {"client", "continuation", "reply", "event"}
+    for way in {"client", "continuation", "reply"} - {"reply" if "guests" in repr(value) else ""}:
         assert shown(found.get(way)) == shown(expected), way
 
 
@@ -277,7 +279,7 @@ def test_only_clients_and_continuations_get_plain_json_for_a_decimal():
 
 
 def test_an_argument_for_a_dict_neither_loses_nor_gains_a_models_unset_members():
-    assert travel(dict, Payment()).keys() == {"reply", "result", "continuation", "event"}
+    assert travel(dict, Payment()).keys() == {"reply", "continuation", "event"}
 
 
 @pytest.mark.parametrize(
@@ -357,7 +359,74 @@ def test_a_continuation_with_a_wider_type_gets_no_other_class():
     assert [it.value for it in kit.events("decisions")] == ["Declined"]
 
 
-@pytest.mark.xfail(strict=True, reason="K14: JSON has only the offset")
-def test_a_datetime_keeps_its_zone():
+def test_a_datetime_with_a_zone_is_refused_wherever_it_would_be_read_as_one():
     found = travel(datetime, datetime(2030, 1, 1, tzinfo=ZONES[1]))
-    assert "argument" not in found or found["argument"].tzinfo is ZONES[1]
+    assert found.keys() == {"reply", "event"}
+
+
+@pytest.mark.parametrize("value", [(1, 2), Decimal(1), Seat(1), {1: 2}])
+def test_a_function_gets_no_other_classes_from_one_that_declares_no_result(value):
+    class Desk(Entity):
+        def give(self, is_plain: bool):
+            return as_json(msgspec.to_builtins(value)) if is_plain else value
+
+        def ask(self, is_plain: bool) -> bool:
+            return bool(Desk("b").give(is_plain))
+
+    desk = Kit(Desk, compare_processes=False).entity(Desk, "a")
+    assert desk.give(False) == desk.give(True) and desk.ask(True)
+    with pytest.raises(Aborted, match="unreadable_result.*declare the result's type"):
+        desk.ask(False)
+
+
+def test_a_default_may_be_plain_data():
+    class Desk(Entity):
+        def count(self, tip: Decimal, items: list[int] = ()) -> int:
+            return len(items)
+
+        def ask(self) -> int:
+            return Desk("b").count(0)
+
+    assert Kit(Desk, compare_processes=False).entity(Desk, "a").ask() == 0
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_result_and_an_event_have_the_members_that_an_argument_left_out(is_frozen):
+    line = make_dataclass("Line", [("cents", int), ("count", int, 1)], frozen=is_frozen)
+    cart = msgspec.defstruct("Cart", [("lines", dict[str, tuple[line, ...]])])
+
+    class Till(Entity):
+        def echo(self, it: cart) -> cart:
+            self.emit("lines", it.lines["a"][0])
+            return it
+
+    kit = Kit(Till, compare_processes=False)
+    echoed = kit.entity("till", "a").echo(it={"lines": {"a": [{"cents": 5}]}})
+    assert echoed["lines"]["a"] == [it.value for it in kit.events("lines")]
+    assert echoed == {"lines": {"a": [{"cents": 5, "count": 1}]}}
+
+
+def desk_for(hint):
+    class Desk(Entity):
+        def take(self, it: hint) -> None: ...
+
+    return Kit(Desk, compare_processes=False).entity("desk", "a")
+
+
+@pytest.mark.parametrize("pattern", ["^a$", r"^(b$|[$a]\$?$)"])
+def test_a_patterns_end_admits_no_final_newline(pattern):
+    for note in msgspec.Meta(pattern=pattern), Field(pattern=pattern):
+        desk = desk_for(msgspec.defstruct("Box", [("names", list[Annotated[str, note]])]))
+        desk.take(it={"names": ["a"]})
+        with pytest.raises(Rejected, match="match"):
+            desk.take(it={"names": ["a\n"]})
+    desk_for(Annotated[str, msgspec.Meta(pattern=r"^a\s$")]).take(it="a\n")
+
+
+def test_nor_may_pydantic_leave_such_a_pattern_to_python():
+    class Name(BaseModel, regex_engine="python-re"):
+        text: str = Field(pattern="^a$")
+
+    for hint in Name, Annotated[str, Field(pattern=re.compile("^a$"))]:
+        with pytest.raises(TypeError, match="would admit a final newline"):
+            desk_for(hint)

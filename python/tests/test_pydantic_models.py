@@ -10,7 +10,16 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import pytest
 from openapi_spec_validator import validate
-from pydantic import BaseModel, ConfigDict, Field, PositiveInt, RootModel
+from pydantic import (
+    AliasChoices,
+    AliasPath,
+    BaseModel,
+    ConfigDict,
+    Field,
+    PositiveInt,
+    RootModel,
+    create_model,
+)
 from pydantic.alias_generators import to_camel
 
 from cluster import run, up
@@ -207,18 +216,23 @@ class Shelf(Entity):
     def show(self, page: Page[Cash]) -> Page[Cash]:
         return Page(items=page.items)
 
+    def count(self, page: Page[Cash]) -> int:
+        return len(page.items)
+
     def pass_on(self, code: str) -> int:
-        return len(Shelf("other").show(eval(code)).items)
+        return Shelf("other").count(eval(code))
 
 
 class Coins(Cash):
     count: int = 1
 
 
-def test_a_generic_model_may_be_made_without_its_parameters():
+def test_only_for_a_client_may_a_generic_model_be_made_without_its_parameters():
     shelf = Kit(Shelf).entity(Shelf, "a")
     assert shelf.show(Page(items=[Cash()])).items == [Cash()]
-    assert shelf.pass_on("Page(items=[Cash()])") == 1
+    assert shelf.pass_on("Page[Cash](items=[Cash()])") == 1
+    with pytest.raises(Aborted, match="exactly the declared classes"):
+        shelf.pass_on("Page(items=[Cash()])")
     with pytest.raises(Aborted, match="would arrive as a"):
         shelf.pass_on("Page[Card](items=[])")
     with pytest.raises(Aborted, match="no place for `Coins.count`"):
@@ -251,7 +265,7 @@ class Price(BaseModel, Generic[T]):
         (Price[Literal["EUR"]], Price[Literal["USD"]], False),
     ],
 )
-def test_a_generic_model_arrives_unless_its_parameters_disagree(made, declared, arrives):
+def test_a_clients_generic_model_arrives_unless_its_parameters_disagree(made, declared, arrives):
     class Till(Entity):
         def take(self, price: declared) -> int:
             return price.cents
@@ -266,12 +280,14 @@ def test_a_generic_model_arrives_unless_its_parameters_disagree(made, declared, 
             return Till("b").give().cents
 
     till = Kit(Till, compare_processes=False).entity(Till, "a")
+    if arrives:
+        assert till.take(made()) == till.give().cents == 5
+    else:
+        with pytest.raises(ValueError, match="would arrive as a"):
+            till.take(made())
     for call in till.pass_on, till.fetch:
-        if arrives:
-            assert call() == 5
-        else:
-            with pytest.raises(Aborted, match="would arrive as a"):
-                call()
+        with pytest.raises(Aborted, match="would arrive as a|exactly th"):
+            call()
 
 
 AMOUNTS = """
@@ -302,8 +318,9 @@ def test_a_number_for_a_models_decimal_keeps_its_digits_or_is_refused(tmp_path: 
     with up(app, tmp_path / "data") as cluster:
         for number in long, "98765432109876.54", "1e-400":
             assert "send it as a string" in send(f'{{"it": {{"amounts": [1, {number}]}}}}')
-        members = f'"amounts": [{", ".join(exact)}, "{long}"], "rate": {long}'
-        assert send(f'{{"it": {{{members}}}, "fee": {long}}}') == [*exact, long, long]
+        members = f'"amounts": [{", ".join(exact)}, "{long}"], "rate": 0.1'
+        assert "send it as a string" in send(f'{{"it": {{{members}}}, "fee": {long}}}')
+        assert send(f'{{"it": {{{members}}}, "fee": "{long}"}}') == [*exact, long, long]
 
 
 class Payout(BaseModel, alias_generator=to_camel, populate_by_name=True):
@@ -318,7 +335,9 @@ def test_long_strings_and_plain_floats_are_not_walked_for_that(monkeypatch):
     assert not find(b'{"netAmounts": ["98765432109876.54"], "rate": 0.30000000000000004}')
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W155: only one name is looked for")
 def test_such_a_number_is_found_under_a_members_second_name():
     find = huge_decimal_finder(Declared("payout", Payout).hint)
     assert find(b'{"net_amounts": [98765432109876.54]}')
+    amount = Field(validation_alias=AliasChoices("amount", "sum", AliasPath("sums", 0)))
+    find = huge_decimal_finder(Declared("it", create_model("It", amount=(Decimal, amount))).hint)
+    assert find(b'{"sum": 98765432109876.54}') and find(b'{"sums": [98765432109876.54]}')

@@ -297,8 +297,8 @@ def test_a_default_from_a_factory_is_kept(tmp_path: Path, record: str, module: s
         client.entity("thing", "a").write()
         assert not files.upgrade(version("(1,)"))
         assert not files.upgrade(version("tuple([1])"), "--check")
-        for made in ("(2,)", "(next(N),)"):
-            assert "`b` is not stored, and would change" in files.upgrade(version(made), "--check")
+        assert "`b` is not stored, and would change" in files.upgrade(version("(2,)"), "--check")
+        assert "may not change `v" in files.upgrade(version("(next(N),)"), "--check")
 
 
 def test_the_arguments_of_a_pending_timer_keep_their_meaning(tmp_path: Path) -> None:

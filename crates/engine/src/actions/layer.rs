@@ -474,10 +474,6 @@ impl Application for Layer {
         self.inner.interrupt(is_due);
     }
 
-    fn were_runs_apart(&self) -> bool {
-        self.inner.were_runs_apart()
-    }
-
     fn transaction_bytes(&self) -> usize {
         self.inner.transaction_bytes()
     }

@@ -5,7 +5,6 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
@@ -407,10 +406,6 @@ impl Scope for Upkeep<'_> {
 
     fn is_interrupted(&self) -> bool {
         self.scope.is_interrupted()
-    }
-
-    fn time_charged(&self) -> Duration {
-        self.scope.time_charged()
     }
 
     fn note_out_of_stack(&mut self) {

@@ -9,7 +9,6 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -145,12 +144,6 @@ pub trait Application: Send + Sync {
     /// Called from another thread, to stop a function that does not end on a guess. `is_due` tells whether that
     /// run is still going on. Only while it does may a function be stopped in a way that it does not expect.
     fn interrupt(&self, _is_due: &(dyn Fn() -> bool + Sync)) {}
-
-    /// Whether no run so far has seen what another left in the process's memory. A worker asks before it
-    /// sends anything, and restarts if one may have.
-    fn were_runs_apart(&self) -> bool {
-        true
-    }
 
     /// Its [indexes](crate::indexes), whose types and fields are in the schema.
     fn indexes(&self) -> &[IndexType] {
@@ -339,12 +332,6 @@ pub trait Scope {
     /// Whether the function should end at once, with any outcome. See [`Application::interrupt`].
     fn is_interrupted(&self) -> bool {
         false
-    }
-
-    /// See [`Monitor::time_charged`](crate::Monitor::time_charged). It differs between runs, so a function must
-    /// never see it.
-    fn time_charged(&self) -> Duration {
-        Duration::ZERO
     }
 }
 

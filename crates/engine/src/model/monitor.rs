@@ -70,12 +70,6 @@ pub trait Monitor: Send {
         false
     }
 
-    /// A clock that advances, in steps, by what runs are charged toward their time limit. It stands still
-    /// while the process is frozen or starved.
-    fn time_charged(&self) -> Duration {
-        Duration::ZERO
-    }
-
     /// Called on the owner of a call's ID when the call has its final answer. Both are encoded. The
     /// simulator uses it to learn of calls whose IDs expire before any client hears the answer.
     fn finished(&self, _id: &[u8], _call: &[u8], _answer: &[u8]) {}

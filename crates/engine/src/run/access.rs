@@ -7,8 +7,6 @@
 //! It is not known beforehand whether a function will read, and stopping it is slow. So a function
 //! that could not run blind is tried less and less often.
 
-use std::time::Duration;
-
 use serde_bytes::Bytes;
 
 use super::decoded::Decoded;
@@ -256,10 +254,6 @@ impl Blind<'_> {
 impl Scope for Blind<'_> {
     fn is_interrupted(&self) -> bool {
         self.monitor.is_interrupted()
-    }
-
-    fn time_charged(&self) -> Duration {
-        self.monitor.time_charged()
     }
 
     fn read(&mut self, _: FieldId) -> Result<Option<Stored<'_>>, Stop> {

@@ -1,7 +1,5 @@
 //! Running one entity's part of a transaction again, with its calls answered from the trace.
 
-use std::time::Duration;
-
 use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::schedule::Scheduled;
@@ -309,10 +307,6 @@ impl Scope for Check<'_> {
 
     fn is_interrupted(&self) -> bool {
         self.monitor.is_interrupted()
-    }
-
-    fn time_charged(&self) -> Duration {
-        self.monitor.time_charged()
     }
 
     fn stack_factor(&self) -> usize {

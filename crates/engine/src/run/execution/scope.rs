@@ -1,7 +1,5 @@
 //! What application code can do in a run: read and write its entity, call, emit and schedule.
 
-use std::time::Duration;
-
 use serde_bytes::Bytes;
 
 use super::{Execution, RunMode};
@@ -229,10 +227,6 @@ impl Scope for Execution<'_, '_> {
 
     fn is_interrupted(&self) -> bool {
         self.runner.monitor.is_interrupted()
-    }
-
-    fn time_charged(&self) -> Duration {
-        self.runner.monitor.time_charged()
     }
 
     fn note_out_of_stack(&mut self) {

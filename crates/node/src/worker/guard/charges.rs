@@ -1,8 +1,6 @@
 //! The time that the watchdog has charged, until the engine asks for it.
 
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use epochwright_engine::RequestHash;
@@ -12,19 +10,12 @@ use epochwright_engine::RequestHash;
 #[derive(Default)]
 pub(super) struct Charges {
     latest: Mutex<Option<(RequestHash, Duration)>>,
-    total_micros: AtomicU64,
 }
 
 impl Charges {
     pub(super) fn add(&self, request: RequestHash, time: Duration) {
         let earlier = self.take(request);
         *self.latest.lock().expect("no holder panics") = Some((request, earlier + time));
-        self.total_micros.fetch_add(time.as_micros() as u64, Relaxed);
-    }
-
-    /// For all requests so far.
-    pub(super) fn total(&self) -> Duration {
-        Duration::from_micros(self.total_micros.load(Relaxed))
     }
 
     pub(super) fn take(&self, request: RequestHash) -> Duration {

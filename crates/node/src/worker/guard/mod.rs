@@ -186,16 +186,9 @@ impl CallGuard {
         watchdog::start(Arc::clone(self), health)
     }
 
-    /// Must be called on the engine's thread, before it sends anything or starts threads for the runtime.
+    /// Must be called on the engine's thread, before it starts threads for the runtime.
     pub(super) fn end_calls(&self) {
         threads::mark(threads::RUNTIME);
-        if !self.application.were_runs_apart() {
-            tracing::error!(
-                "a function has changed a large table of the application, and other calls may have \
-                 seen that, so this worker restarts; keep what changes in fields"
-            );
-            replace_process();
-        }
     }
 
     /// Each run of the next epochs leaves a crash marker.

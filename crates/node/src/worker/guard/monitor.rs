@@ -152,10 +152,6 @@ impl Monitor for CallMonitor {
         self.guard.is_interrupted()
     }
 
-    fn time_charged(&self) -> Duration {
-        self.guard.charged.total()
-    }
-
     fn repeat_one_in(&self) -> u32 {
         self.guard.limits.repeat_one_in
     }
