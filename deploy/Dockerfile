@@ -2,7 +2,7 @@
 #
 #     docker build -f deploy/Dockerfile --build-arg BINARY=larkspur -t larkspur .
 #
-# The application must turn on the feature `s3` of the crate `epochwright`, and `kafka` to use Kafka.
+# The application must turn on the feature `s3` of the crate `epochwright`, and `kafka` for `feed` and `forward`.
 
 FROM rust:1.95-bookworm AS build
 ARG BINARY=larkspur

@@ -236,7 +236,7 @@ These figures are from before [standbys](../docs/operations/standbys.md), so the
 
 ### A Kafka broker fails
 
-These are the times until commits resumed at 25,000 calls a second, in ms, on a busy machine. The target is 1 s. The pause is set by Kafka's own timeouts, which were [ours](../testing/infra/src/kafka/node.properties). With Kafka's defaults, a freeze takes 9 to 11 s.
+These are the times until commits resumed at 25,000 calls a second, in ms, on a busy machine. The target is 1 s. The pause is set by Kafka's own timeouts, which were ours. With Kafka's defaults, a freeze takes 9 to 11 s.
 
 | a broker is killed | freezes |
 |---|---|

@@ -74,7 +74,7 @@ figure is the time to the first commit of a call sent after the fault. No call w
 | with lookouts and previews, at 3,000 a second on a busy machine | 581, 828, 746 | 455, 867, 1,094 | |
 
 So a kill can still miss the aim of 1 s. In the second row over half of that pause came after the fence, from a cause that we did not trace there. A node that is the active controller costs 0.3 s more, for the election. Without lookouts the pause is Kafka's own: a
-second for the election, and another for the session. That is with [our settings](../testing/infra/src/kafka/node.properties).
+second for the election, and another for the session. That is with our settings.
 
 For the slow disk, each fsync of one node took 45 ms more, one at a time, for 10 s, at the same load and before previews:
 

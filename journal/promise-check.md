@@ -269,7 +269,7 @@ Up to seven clusters shared one machine at load averages of over 100, so the tim
 | found | since |
 |---|---|
 | **Committed data was lost.** After a crash of all three bundled brokers, one came back with a flipped bit in each partition. It cut its logs short and became a leader, and the two intact brokers cut theirs to match. The workers then stopped, and blamed the application. The project's own test had found the same shortly before. | The scenario passed at `53322d3`, in one run. |
-| In that run Kafka did not notice the damage in the control topic, and served it. The workers stopped, although two replicas were intact. Emptying that broker's folder helped. | Workers still stop. Since `dba62a7` their message points to [a procedure](../docs/operations/troubleshooting.md#one-broker-serves-a-damaged-record). |
+| In that run Kafka did not notice the damage in the control topic, and served it. The workers stopped, although two replicas were intact. Emptying that broker's folder helped. | Workers still stop. Since `dba62a7` their message points to a procedure. |
 | Strangers without a certificate could use up a node's 1,024 files. At the embedded log's port, they held up a failover for 36.6 s, until they left. | `ab4c408` and `624d3bc`: 0.1 s |
 | `export`, `backup` and `purge` failed if `--checkpoint-gap` was over a minute. | `a255357` |
 | After the log had stalled, a read's `now()` could be up to 6 s older than the read. Its state was not stale. | `2d9dbd9` |

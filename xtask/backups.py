@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what a backup costs the sale, and how fast a restore is. See docs/operations/backup.md.
 
-One sale runs on Kafka and Ceph. Full backups at each of the given rates take turns with pauses, and each
+One sale runs on the replicated log and Ceph. Full backups at each of the given rates take turns with pauses, and each
 second of the sale is counted for whatever ran in it. The last backup is then restored, into a folder and
 into Ceph. For comparison, cp and curl copy the same files to the same places.
 """

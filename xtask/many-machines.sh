@@ -19,7 +19,6 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   MEASURE       the program that measures [target/release/epochwright-measure]
   MEASURE_FLAGS for its command "run", such as --duration 60s --save FILE
   BENCH_FLAGS   for "larkspur bench" [sale --threads 6]
-  LOG_KIND      embedded, or kafka, which a release up to cd38d0cb needs; the same on every machine [embedded]
   LOGS          the folder for the processes' output, and for a file with each one's ID [FOLDER/logs]
   PREFIX        a new one gives an empty cluster in the same folders [sales]
   WORKERS_EACH  workers on each worker machine [8]
@@ -28,7 +27,6 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   SPIN          the --spin of the first SPINNERS workers on each machine; the first is its hub [0s]
   SPINNERS      [all]
   OSD_GIB       how much each Ceph machine may hold [32]
-  KAFKA_FLAGS   such as --properties FILE
   ZONE          this machine's zone; give it to all Ceph and worker machines, or to none
 USAGE
     exit 2
@@ -42,7 +40,7 @@ IFS=, read -ra workers <<<"$7"
 s3=("${ceph[@]:0:12}")
 larkspur=${LARKSPUR:-target/release/larkspur} logs=${LOGS:-$folder/logs}
 measure=${MEASURE:-target/release/epochwright-measure}
-prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8} kind=${LOG_KIND:-embedded}
+prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8}
 
 # The test store's fixed keys.
 export EPOCHWRIGHT_INSECURE=1 AWS_ACCESS_KEY_ID=epochwright AWS_SECRET_ACCESS_KEY=not-a-secret
@@ -75,24 +73,10 @@ ip() {
     for host; do getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }'; done
 }
 
-# The ports differ, so that both kinds can take turns on the same machines.
-case $kind in
-kafka)
-    replicas=$(list %s:9092 "${log_hosts[@]}")
-    log=kafka://$replicas/$prefix
-    log_server=(kafka --dir "$folder/kafka" --node-id "$index" --peers "$replicas" ${KAFKA_FLAGS:-})
-    ;;
-embedded)
-    replicas=$(list %s:9192 "${log_hosts[@]}")
-    log=embedded://$replicas
-    log_server=(log --dir "$folder/log-$prefix" --listen 0.0.0.0:9192 --replica "$index" --replicas "$replicas")
-    log_server+=(--shards "${SHARDS:-8}")
-    ;;
-*)
-    echo "unknown LOG_KIND: $kind" >&2
-    exit 2
-    ;;
-esac
+replicas=$(list %s:9192 "${log_hosts[@]}")
+log=embedded://$replicas
+log_server=(log --dir "$folder/log-$prefix" --listen 0.0.0.0:9192 --replica "$index" --replicas "$replicas")
+log_server+=(--shards "${SHARDS:-8}")
 
 if [[ $role =~ ^(log|gateway|worker)$ ]]; then
     launch measure "$measure" node --listen 0.0.0.0:7700 --dir "$folder"
@@ -100,7 +84,7 @@ fi
 
 case $role in
 log)
-    start "$kind" "${log_server[@]}"
+    start embedded "${log_server[@]}"
     ;;
 ceph)
     me=$(ip "${ceph[index]}")

@@ -37,7 +37,7 @@ every() {
     done
 }
 log_size() {
-    echo "log$index log_bytes=$(du -sc --block-size=1 "$folder"/{kafka,log-*} 2>/dev/null | tail -1 | cut -f1)"
+    echo "log$index log_bytes=$(du -sc --block-size=1 "$folder"/log-* 2>/dev/null | tail -1 | cut -f1)"
 }
 store_size() {
     local after= page bytes=0 objects=0

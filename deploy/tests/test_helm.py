@@ -30,7 +30,7 @@ VALUES: dict[str, Any] = {
     [
         {},
         {"backups": {"to": "s3://backups"}},
-        {"log": "kafka://a:9092/sales", "ipv6": True, "runners": {"replicas": 0}},
+        {"log": "embedded://a:7600", "ipv6": True, "runners": {"replicas": 0}},
         {"insecure": True, "secrets": {}, "environment": {"EPOCHWRIGHT_CALL_MEMORY": 512}},
         {
             "workers": {"autoscaling": {"enabled": True}},
@@ -50,8 +50,8 @@ def test_the_manifests_are_valid(changes: dict[str, Any], tmp_path: Path) -> Non
 
 
 def test_a_log_of_your_own_replaces_the_replicas() -> None:
-    manifests = render("sales", VALUES | {"log": "kafka://a:9092/sales"})
-    assert "sales-log" not in manifests and manifests.count("--log=kafka://a:9092/sales") == 4
+    manifests = render("sales", VALUES | {"log": "embedded://a:7600"})
+    assert "sales-log" not in manifests and manifests.count("--log=embedded://a:7600") == 4
 
 
 def test_no_node_is_bound_to_ipv4_in_an_ipv6_cluster() -> None:

@@ -25,7 +25,7 @@ But a partition had only two replicas between the requests. If the node died the
 With three brokers, no order of requests avoids that: only a removal takes a replica out of the in-sync set, and there is no fourth to add first. Nor could another node safely finish the repair, since Kafka keeps no trace of a completed removal, and an operator's own removal looks the same.
 The removal also deleted the slow broker's copy of confirmed records. That is worse than the bug, which loses no copy, and ends when the broker is stopped.
 
-**Still open.** A broker of your own Kafka with a slow disk slows or stops commits, and an election does not help: an append also waits for every in-sync follower, and one that catches up once in `replica.lag.time.max.ms` stays in sync.
+**Gone** since [Kafka stopped being a log](../one-log.md). What was open until then: A broker of your own Kafka with a slow disk slows or stops commits, and an election does not help: an append also waits for every in-sync follower, and one that catches up once in `replica.lag.time.max.ms` stays in sync.
 With syncs of 10 s on a broker that had been restarted so that it led nothing, a call waited over 30 s. `testing/known-bugs/own-kafka-waits-for-a-slow-follower.py` shows it.
 Replication throttles of 1 byte a second changed nothing, since Kafka applies them only to replicas that are not in sync. Unregistering the broker would take it from all other users of that Kafka. A reassignment was built, and undone.
 A broker that nobody can connect to can also still stop commits until the cut ends, if no node manages an election within `replica.lag.time.max.ms`. That takes about 1.5 s if the nodes and the controllers are running.

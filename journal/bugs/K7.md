@@ -35,6 +35,6 @@ A rule without new data is that no event lies before an end that a cut of an ear
 `interrupted-append-hides-a-lost-event.py` in `testing/known-bugs` is expected to fail, and did in 4 of 4 runs. If the worker gets its answer, the loss is reported.
 The embedded log's note of each topic's end still shows such a loss, unless it was put back too.
 
-**Still open** too: a Kafka broker that restarts can forget a trim whose segment it has not deleted yet. If the topic has given up its place beside 4,096 others by then, no record hides those events.
+**Gone** since [Kafka stopped being a log](../one-log.md). What was open until then: a Kafka broker that restarts can forget a trim whose segment it has not deleted yet. If the topic has given up its place beside 4,096 others by then, no record hides those events.
 No fix was built. The record would have to stay until the segment is gone, and a new topic's events would wait for that long.
-`nor_are_they_once_their_topic_has_given_up_its_record` in `crates/gateway/tests/http/events.rs` is expected to fail. Its log is a model that forgets a trim. We did not run the case on Kafka.
+`nor_are_they_once_their_topic_has_given_up_its_record` in `crates/gateway/tests/http/events.rs` was expected to fail. Its log was a model that forgets a trim. We did not run the case on Kafka.

@@ -37,7 +37,7 @@ A node that only crashed keeps its own branch if the replicas fork and nothing p
 **Continued as [K1 and K2](K1.md).** The bundled Kafka could lose records if one node is behind, another stays away, and the third is on a machine that is restored with its memory. `testing/known-bugs/replica-goes-back-with-its-memory.py` shows the same for the replicated log, which has replaced it.
 Your own Kafka compares no disks, so there any old disk can do the same. `testing/known-bugs/own-kafka-trusts-an-old-disk.py` shows that.
 In both cases the workers stop instead of going on without the records, if they or the store know of them ([L7](L7.md)).
-While the intact broker is still down, [an operator can get the records back](../../docs/operations/local-cluster.md#if-two-brokers-went-on-without-committed-calls). We tried that once, on the first script's cluster.
+While the intact broker is still down, an operator can get the records back. We tried that once, on the first script's cluster.
 
 **Why no fix is possible.** Call the replicas A, B and C, and let C be down. Compare two histories.
 

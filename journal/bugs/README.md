@@ -120,7 +120,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W56](W56.md) | Malformed CSV rows were misread | fixed |
 | [W57](W57.md) | A query missed the entity that its own function had just made | fixed |
 | [W58](W58.md) | An index misses entities that have only dropped fields | fixed |
-| [W59](W59.md) | A woken worker brought purged events back | partly fixed |
+| [W59](W59.md) | A woken worker brought purged events back | gone with [Kafka as a log](../one-log.md) |
 | [W60](W60.md) | A failed copy of a segment outlived a purge | fixed |
 | [W61](W61.md) | A cancelled job ends as not cancelled | fixed |
 | [W62](W62.md) | A lookup was answered for another ID | fixed |
@@ -246,7 +246,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H27](H27.md) | A failed roll kept the embedded log from starting | fixed |
 | [H28](H28.md) | Compacted consumers' offsets kept Kafka from starting | fixed |
 | [H29](H29.md) | A broker that refused connections was fenced only once | fixed |
-| [H30](H30.md) | One broker that our nodes could not reach stopped all commits | partly fixed |
+| [H30](H30.md) | One broker that our nodes could not reach stopped all commits | gone with [Kafka as a log](../one-log.md) |
 | [H31](H31.md) | One broker that served a damaged record stopped the workers | fixed |
 | [H32](H32.md) | One damaged file kept all three brokers waiting | fixed |
 | [H33](H33.md) | A damaged large value that a replay needs stopped the cluster | fixed |
@@ -459,7 +459,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K26](K26.md) | Certificates expired unannounced or leaked for all, and workers trusted damaged bytes | partly fixed |
 | [K27](K27.md) | A rebooted replica waits for both others | open |
 | [K28](K28.md) | A log that had filled two disks could not trim itself free | fixed |
-| [K31](K31.md) | Your own Kafka can stop commits for over 30 s | open |
+| [K31](K31.md) | Your own Kafka can stop commits for over 30 s | gone with [Kafka as a log](../one-log.md) |
 | [K32](K32.md) | One slow machine of the store stopped commits | fixed |
 | [K33](K33.md) | A zone that was cut off link by link took healthy workers with it | partly fixed |
 | [K34](K34.md) | Two workers whose uploads hung were never evicted | partly fixed |

@@ -30,5 +30,5 @@ We froze five of seven workers under load, purged the topic, and woke them. Two 
 Such a check cannot reach the events that librdkafka already has when the process stops. Its `message.timeout.ms` would drop those, but one by one, so a later event could be stored before an earlier one.
 That would break the order of an entity's events. And the check made every cut depend on one more kind of request.
 
-**Still open.** Kafka stores what a frozen worker sends after a purge has finished, until the next purge or until it expires. No gateway serves it, but Kafka's own consumers see the events.
+**Gone** since [Kafka stopped being a log](../one-log.md). What was open until then: Kafka stores what a frozen worker sends after a purge has finished, until the next purge or until it expires. No gateway serves it, but Kafka's own consumers see the events.
 Only transactions would fence that producer, and their markers take offsets, which the log needs without gaps. `kafka_refuses_a_worker_that_has_missed_trimmed_control_records` is expected to fail.

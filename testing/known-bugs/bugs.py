@@ -13,7 +13,6 @@ class Bug:
 
 
 BUGS = [
-    Bug("L10", "own-kafka-trusts-an-old-disk.py"),
     Bug("L10", "replica-goes-back-with-its-memory.py"),
     Bug("K7", "interrupted-append-hides-a-lost-event.py"),
     Bug("W114", "log-that-goes-back-reuses-positions.py", is_intermittent=True),
@@ -25,9 +24,6 @@ BUGS = [
     Bug("H105", "timer-that-never-fits-ends-every-view.py", is_intermittent=True, needs_root=True),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("B20", "timers-wait-for-a-refused-topic.py"),
-    Bug("K31", "own-kafka-waits-for-a-frozen-broker.py", is_intermittent=True),
-    Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
-    Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
     Bug("reboot", "rebooted-replica-waits-for-both-others.py"),
     Bug("screening", "quick-kills-start-screening.py", is_intermittent=True),

@@ -12,12 +12,11 @@ use crate::jobs::{Job, Pool, quick_test_slots, quick_tests_at_once};
 const CPU_BOUND: [&str; 3] = ["sim", "engine", "fuzz"];
 
 /// The slow tests, and the programs of quick ones, that a crowded machine can fail.
-const NEED_QUIET: [&str; 6] = [
+const NEED_QUIET: [&str; 5] = [
     // These count views or members, and the cluster relieves a worker that is slower than the others.
     "chaos::",
     "zones::",
     // These allow no failed append, and so no timeout and no election.
-    "kafka::conforms",
     "crates/log/tests/",
     // These must get much work done within a deadline of the system's.
     "crates/gateway/tests/",

@@ -238,7 +238,7 @@ pub(crate) struct LinksTuning {
 
 /// Readers of events.
 pub(crate) struct EventsTuning {
-    /// For one token. On Kafka each reader has a consumer, with its own threads and connections.
+    /// For one token. Each reader has its own connection to the log.
     pub(crate) max_readers: usize,
     /// A reader writes about this many bytes of lines at once, and holds two such parts for its client.
     pub(crate) part_bytes: usize,

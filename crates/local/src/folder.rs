@@ -43,8 +43,8 @@ pub(crate) struct QuorumPorts {
 pub(crate) enum LogPorts {
     Embedded([u16; 3]),
     /// That of an earlier release, until the folder has [left it](crate::leave_kafka).
+    #[serde(alias = "leaving_kafka")]
     Kafka([u16; 3]),
-    LeavingKafka([u16; 3]),
 }
 
 impl Folder {
@@ -165,11 +165,13 @@ mod tests {
         let layout = |log| {
             format!(r#"{{"partitions":8,"replicated":{{"{log}":[1,2,3],"monitors":[4,5,6]}}}}"#)
         };
-        std::fs::write(&file, layout("kafka")).unwrap();
-        let ports = folder.read_layout(None, true).unwrap().unwrap().replicated.unwrap();
-        assert_eq!(ports.log, LogPorts::Kafka([1, 2, 3]));
-        folder.set_log(LogPorts::LeavingKafka([1, 2, 3])).unwrap();
+        for log in ["kafka", "leaving_kafka"] {
+            std::fs::write(&file, layout(log)).unwrap();
+            let ports = folder.read_layout(None, true).unwrap().unwrap().replicated.unwrap();
+            assert_eq!(ports.log, LogPorts::Kafka([1, 2, 3]));
+        }
+        folder.set_log(LogPorts::Embedded([1, 2, 3])).unwrap();
         let written: String = std::fs::read_to_string(&file).unwrap().split_whitespace().collect();
-        assert_eq!(written, layout("leaving_kafka"));
+        assert_eq!(written, layout("embedded"));
     }
 }

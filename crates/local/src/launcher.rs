@@ -1,8 +1,8 @@
-//! The program that runs Ceph for `up --replicated`, and Kafka for a folder that is still on it.
+//! The program that runs Ceph for `up --replicated`.
 //!
 //! A replicated cluster on one machine is only for tests and benchmarks, so applications do not
-//! include the code that installs and starts those. A separate program does that; this repository has
-//! one in `testing/infra`. `up` chooses the addresses, supervises the launcher's `ceph` and `kafka`
+//! include the code that installs and starts Ceph. A separate program does that; this repository has
+//! one in `testing/infra`. `up` chooses the addresses, supervises the launcher's `ceph`
 //! subcommands like any other node, and sends it [`LauncherRequest`]s.
 
 use std::net::SocketAddr;
@@ -14,13 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Program;
 use crate::readiness::Check;
-
-/// A Kafka node uses this many consecutive ports: for clients, for its controller, and for its
-/// peers.
-pub const KAFKA_PORTS: u16 = 3;
-
-/// The only user of a Kafka that needs authentication.
-pub const KAFKA_USER: &str = "epochwright";
 
 /// An OSD listens on four ports, and moves to others when it was wrongly declared dead.
 pub const OSD_PORTS: u16 = 10;
@@ -64,13 +57,6 @@ pub enum LauncherRequest {
         /// The file with the store's keys, if it needs authentication.
         key_file: Option<PathBuf>,
     },
-    /// Are all Kafka nodes voters, and does each have every record?
-    IsLogComplete {
-        /// The nodes' addresses, with commas between them.
-        peers: String,
-        /// The file with Kafka's password, if it needs authentication.
-        key_file: Option<PathBuf>,
-    },
     /// Are all the store's replicas up?
     IsStoreComplete {
         /// Where Ceph is installed.
@@ -98,8 +84,6 @@ pub struct Prepared {
 pub struct Build {
     /// Whether it has the launcher's subcommands.
     pub is_launcher: bool,
-    /// Whether it has the feature `kafka`.
-    pub kafka: bool,
     /// Whether it has the feature `s3`.
     pub s3: bool,
     /// Whether the application has actions, and so needs runners.
@@ -171,19 +155,17 @@ mod tests {
 
     #[test]
     fn a_refusal_names_what_is_missing() {
-        let refusal = |named: Option<&str>, is_launcher, kafka, s3| {
-            let found = Launcher::find(
-                named.map(Path::new),
-                Build { is_launcher, kafka, s3, has_actions: false },
-            );
+        let refusal = |named: Option<&str>, is_launcher, s3| {
+            let found =
+                Launcher::find(named.map(Path::new), Build { is_launcher, s3, has_actions: false });
             found.err().map(|error| error.to_string())
         };
-        assert_eq!(refusal(None, true, true, true), None);
-        assert_eq!(refusal(Some("/bin/sh"), false, false, true), None);
+        assert_eq!(refusal(None, true, true), None);
+        assert_eq!(refusal(Some("/bin/sh"), false, true), None);
         for (refusal, reason) in [
-            (refusal(None, false, true, true), "--launcher"),
-            (refusal(Some("/no/such"), true, true, true), "cannot find the launcher /no/such"),
-            (refusal(None, true, true, false), "without the feature `s3`"),
+            (refusal(None, false, true), "--launcher"),
+            (refusal(Some("/no/such"), true, true), "cannot find the launcher /no/such"),
+            (refusal(None, true, false), "without the feature `s3`"),
         ] {
             assert!(refusal.as_ref().is_some_and(|text| text.contains(reason)), "{refusal:?}");
         }

@@ -1,77 +1,103 @@
-//! Moves the folder of an earlier release's `up --replicated` from the bundled Kafka to the embedded log.
+//! The folder of an earlier release's `up --replicated`, whose log is on three Kafka brokers.
 //!
-//! Each step is recorded in the layout before the next begins, so `up` may be killed at any point:
+//! `up` refuses such a folder, and the [launcher](crate::launcher)'s [`SUBCOMMAND`] moves its log to three replicas.
+//! That may be killed at any point:
 //!
-//! 1. [`LogPorts::Kafka`]: the cluster runs until it has a last checkpoint. A crash under another version
-//!    is thus recovered while that version can still read its log.
-//! 2. [`LogPorts::LeavingKafka`]: only the brokers run, and three new replicas in folders of their own.
-//!    Once all three brokers have every record, the log is copied and compared. A repeat starts afresh.
-//! 3. [`LogPorts::Embedded`]: the new folders take the place of Kafka's, and the replicas take its ports.
+//! 1. The log is copied into new folders, and compared. The brokers' folders stay as they are, so the earlier
+//!    release can still run. A repeat starts afresh.
+//! 2. The layout says that the log is embedded, on the brokers' first ports.
+//! 3. The new folders take the brokers' places, and those are set aside. A repeat or `up` finishes this.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use epochwright_log::{Meanings, Move};
+use anyhow::{Context, bail, ensure};
 use tracing::info;
 
-use crate::folder::{self, DataLayout, Folder, LogPorts};
-use crate::interrupt::Interrupt;
-use crate::supervisor::Supervisor;
-use crate::topology::{BothLogs, new_replica};
-use crate::up::{await_ready, await_work};
+use crate::folder::{self, DataLayout, Folder, LAYOUT_FILE, LogPorts};
+use crate::launcher::{Build, Launcher};
+use crate::processes;
+use crate::up::UpArgs;
 
-/// Step 2. Returns false if interrupted first.
-pub(crate) fn copy(
-    folder: &Folder,
-    interrupt: &Interrupt,
-    plan: impl FnOnce() -> anyhow::Result<BothLogs>,
-) -> anyhow::Result<bool> {
-    let mut supervisor = Supervisor::new(folder::logs(folder.path()))?;
-    (0..3).try_for_each(|index| remove(&folder.path().join(new_replica(index))))?;
-    let BothLogs { processes, checks, links, addresses: [old, new], ports } = plan()?;
-    info!("moving the log from Kafka to three embedded replicas; this needs all three brokers");
-    processes.into_iter().try_for_each(|it| supervisor.start(it))?;
-    if !await_ready(&mut supervisor, checks, Duration::MAX, interrupt)? {
-        return Ok(false);
+pub const SUBCOMMAND: &str = "leave-kafka";
+
+pub struct Folders {
+    pub cluster: PathBuf,
+    /// It is empty, and is removed afterwards.
+    pub scratch: PathBuf,
+    pub brokers: [PathBuf; 3],
+    /// Where the brokers listen for clients.
+    pub ports: [u16; 3],
+    /// Where the new replicas keep the log. These do not exist yet.
+    pub replicas: [PathBuf; 3],
+}
+
+/// Moves the log of the cluster in `dir`, with a function that does step 1.
+pub fn run(dir: &Path, copy: impl FnOnce(&Folders) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    ensure!(dir.join(LAYOUT_FILE).exists(), "there is no cluster in {}", dir.display());
+    let folder = Folder::lock(dir)?;
+    let dir = folder.path();
+    if let Some(LogPorts::Kafka(ports)) = log(folder.read_layout(None, false)?.as_ref()) {
+        // An `up` that was killed leaves its nodes running.
+        processes::kill_all(&folder::logs(dir))?;
+        let (scratch, replicas) = (dir.join("leaving-kafka"), named(dir, "new-log"));
+        replicas.iter().chain([&scratch]).try_for_each(|it| remove(it))?;
+        fs::create_dir(&scratch)?;
+        let folders =
+            Folders { cluster: dir.into(), scratch, brokers: named(dir, "log"), ports, replicas };
+        let copied = copy(&folders);
+        remove(&folders.scratch)?;
+        copied.context("cannot move the log; the brokers' folders are unchanged")?;
+        folder.set_log(LogPorts::Embedded(ports))?;
     }
-    let work = move || {
-        let runtime = tokio::runtime::Runtime::new()?;
-        let moved = runtime.block_on(async {
-            let addresses = [&old.parse()?, &new.parse()?];
-            Move::between(&links, addresses, Meanings::UNKNOWN).await?.run_from_disposable().await
-        });
-        runtime.shutdown_background();
-        moved
-    };
-    let Some(moved) = await_work(&mut supervisor, "the log to be copied", work, interrupt)? else {
-        return Ok(false);
-    };
-    moved.context("cannot move the log; Kafka still has all of it, and `up` will try again")?;
-    drop(supervisor);
-    folder.set_log(LogPorts::Embedded(ports)).map(|()| true)
+    adopt_replicas(dir, folder.read_layout(None, false)?.as_ref())?;
+    info!("this cluster's log is not on Kafka any more; start it with `up`");
+    Ok(())
+}
+
+/// Fails if the folder's log is on Kafka, and says how to move it.
+pub(crate) fn refuse(args: &UpArgs, build: Build, folder: &Folder) -> anyhow::Result<()> {
+    if !matches!(log(folder.read_layout(None, false)?.as_ref()), Some(LogPorts::Kafka(_))) {
+        return Ok(());
+    }
+    let launcher = Launcher::find(args.launcher.as_deref(), build);
+    let launcher = launcher.map_or("epochwright-infra".into(), |it| it.0.words().join(" "));
+    bail!(
+        "this cluster's log is on Kafka, which can no longer be one; move it with \
+         `{launcher} {SUBCOMMAND} --dir {}`, as docs/operations/moving-the-log.md describes",
+        args.dir.display()
+    )
 }
 
 /// Step 3. It does nothing unless new folders are waiting, and the layout says that they are complete.
 pub(crate) fn adopt_replicas(dir: &Path, layout: Option<&DataLayout>) -> anyhow::Result<()> {
-    let log = layout.and_then(|layout| layout.replicated).map(|ports| ports.log);
-    if !matches!(log, Some(LogPorts::Embedded(_))) {
+    if !matches!(log(layout), Some(LogPorts::Embedded(_))) {
         return Ok(());
     }
-    for index in 0..3 {
-        let (new, place) = (dir.join(new_replica(index)), dir.join(format!("log-{index}")));
+    let [new, places, aside] = ["new-log", "log", "kafka"].map(|kind| named(dir, kind));
+    for ((new, place), aside) in new.iter().zip(&places).zip(&aside) {
         if new.try_exists()? {
             let adopt = || -> io::Result<()> {
-                remove(&place)?;
-                fs::rename(&new, &place)?;
+                if place.try_exists()? {
+                    fs::rename(place, aside)?;
+                }
+                fs::rename(new, place)?;
                 File::open(dir)?.sync_all()
             };
             adopt().with_context(|| format!("cannot replace {}", place.display()))?;
+            info!("delete {} once the cluster works, since no purge reaches it", aside.display());
         }
     }
     Ok(())
+}
+
+fn log(layout: Option<&DataLayout>) -> Option<LogPorts> {
+    Some(layout?.replicated?.log)
+}
+
+fn named(dir: &Path, kind: &str) -> [PathBuf; 3] {
+    [0, 1, 2].map(|index| dir.join(format!("{kind}-{index}")))
 }
 
 fn remove(folder: &Path) -> io::Result<()> {
@@ -81,17 +107,17 @@ fn remove(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// An operator may put the old layout back after a move that failed, to run the earlier release again.
 #[test]
 fn an_unfinished_copy_never_replaces_a_brokers_folder() {
     let dir = tempfile::tempdir().unwrap();
-    let [old, new] = ["log-0/data", "new-log-0/journal"].map(|path| dir.path().join(path));
+    let [old, new, aside] =
+        ["log-0/data", "new-log-0/journal", "kafka-0/data"].map(|path| dir.path().join(path));
     [&old, &new].into_iter().for_each(|folder| fs::create_dir_all(folder).unwrap());
     let adopt = |log| {
         let replicated = Some(folder::QuorumPorts { log, monitors: [4, 5, 6] });
         adopt_replicas(dir.path(), Some(&DataLayout { partitions: 8, replicated })).unwrap();
-        (old.exists(), new.exists())
+        (old.exists(), new.exists(), aside.exists())
     };
-    assert_eq!(adopt(LogPorts::Kafka([1, 2, 3])), (true, true));
-    assert_eq!(adopt(LogPorts::Embedded([1, 2, 3])), (false, false));
+    assert_eq!(adopt(LogPorts::Kafka([1, 2, 3])), (true, true, false));
+    assert_eq!(adopt(LogPorts::Embedded([1, 2, 3])), (false, false, true));
 }

@@ -24,7 +24,7 @@ pub mod folder;
 mod gateway_args;
 mod interrupt;
 pub mod launcher;
-mod leave_kafka;
+pub mod leave_kafka;
 mod manifest;
 pub mod ports;
 pub mod processes;

@@ -1,8 +1,8 @@
 //! Finds a cluster's processes, whoever started them.
 //!
 //! A recorded pid is not enough: someone may have restarted the node by hand, or the pid may have
-//! been reused. A command line is not enough either, because it changes when a launcher execs Kafka
-//! or Ceph. But every node sends its standard error to its own file in the cluster's folder, and
+//! been reused. A command line is not enough either, because it changes when a launcher execs
+//! Ceph. But every node sends its standard error to its own file in the cluster's folder, and
 //! its children inherit that. So a process belongs to a node if `/proc/PID/fd/2` points to the
 //! node's file.
 

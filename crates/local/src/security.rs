@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use epochwright_link::{Credentials, Links, SecurityArgs, TokenArgs, write_secret};
 
-use crate::launcher::KAFKA_USER;
 use crate::readiness::StatusClient;
 
 pub(crate) struct Security {
@@ -18,8 +17,6 @@ pub(crate) struct Security {
     pub links: Links,
     /// The file with the keys of the launcher's store, if it has any.
     pub store_key: Option<PathBuf>,
-    /// The same for its Kafka.
-    kafka_key: Option<PathBuf>,
     insecure: Vec<String>,
     credentials: Vec<String>,
     tokens: Vec<String>,
@@ -55,7 +52,6 @@ impl Security {
             ca,
             links: args.links()?,
             store_key: None,
-            kafka_key: None,
             insecure: Vec::from_iter(args.insecure.insecure.then(|| "--insecure".to_owned())),
             credentials: folder.iter().flat_map(|folder| naming("--credentials", folder)).collect(),
             tokens,
@@ -74,22 +70,6 @@ impl Security {
         Ok(self.store_key.clone())
     }
 
-    /// The same for its Kafka. That file also has the clients' settings.
-    pub(crate) fn protect_kafka(&mut self, dir: &Path) -> anyhow::Result<Option<PathBuf>> {
-        if self.ca.is_some() {
-            let file = self.kafka_key.insert(dir.join("secrets").join("kafka.properties"));
-            if !file.try_exists()? {
-                let settings = format!(
-                    "security.protocol=sasl_plaintext\nsasl.mechanism=PLAIN\n\
-                     sasl.username={KAFKA_USER}\nsasl.password={:032x}\n",
-                    rand::random::<u128>()
-                );
-                write_secret(file, &settings)?;
-            }
-        }
-        Ok(self.kafka_key.clone())
-    }
-
     pub(crate) fn url(&self, address: &str) -> String {
         format!("{}://{address}", if self.ca.is_some() { "https" } else { "http" })
     }
@@ -97,9 +77,8 @@ impl Security {
     /// The options for a node that runs `subcommand`.
     pub(crate) fn options(&self, subcommand: &str) -> Vec<String> {
         match subcommand {
-            "kafka" | "ceph" => {
-                let key = if subcommand == "kafka" { &self.kafka_key } else { &self.store_key };
-                let key = key.iter().flat_map(|file| naming("--key-file", file));
+            "ceph" => {
+                let key = self.store_key.iter().flat_map(|file| naming("--key-file", file));
                 self.insecure.iter().cloned().chain(key).collect()
             }
             "log" | "coordinator" => [&self.insecure[..], &self.credentials].concat(),

@@ -48,7 +48,7 @@ pub(crate) struct SupervisorTuning {
     /// After this many early deaths in a row, a node is reported as failing.
     pub(crate) max_early_deaths: u32,
     /// The time between SIGTERM and SIGKILL. It is short because every node is safe to kill, and
-    /// Kafka would wait for a quorum that is stopping too.
+    /// Ceph may wait for a quorum that is stopping too.
     pub(crate) stop_grace: Duration,
     /// How long a stop first waits for the attempts of actions.
     pub(crate) runner_grace: Duration,

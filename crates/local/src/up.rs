@@ -14,7 +14,7 @@ use tracing::{info, warn};
 
 use crate::autoscaler::{Autoscaler, WorkerRange};
 use crate::drain_command::DrainCommand;
-use crate::folder::{self, Folder, LogPorts};
+use crate::folder::{self, Folder};
 use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
@@ -24,7 +24,7 @@ use crate::requests::Requests;
 use crate::restore::{self, FinishRestore};
 use crate::supervisor::{ReplayRefused, Supervisor};
 use crate::time_watch::TimeWatch;
-use crate::topology::{BothLogs, Host, Topology};
+use crate::topology::{Host, Topology};
 use crate::tuning::TUNING;
 use crate::worker_manager::WorkerManager;
 use crate::{Program, builds, leave_kafka};
@@ -60,9 +60,6 @@ pub struct UpArgs {
     /// For tests: run three replicas of the log, and have a launcher run three of Ceph; fixed by the first run
     #[arg(long)]
     pub(crate) replicated: bool,
-    /// With --replicated, run the log on three Kafka brokers, so that a test can use a cluster on Kafka
-    #[arg(long, hide = true)]
-    pub(crate) on_kafka: bool,
     /// With --replicated, the program that installs and runs Ceph [default: this one, if it can]
     #[arg(long, value_name = "PROGRAM", env = "EPOCHWRIGHT_LAUNCHER")]
     pub(crate) launcher: Option<PathBuf>,
@@ -116,44 +113,23 @@ pub fn run(
     version: u64,
 ) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
+    leave_kafka::refuse(args, build, &folder)?;
     let (own, interrupt) = (builds::keep_own(folder.path(), version)?.0, Interrupt::catch()?);
     let run = |program: &Program, purpose| {
         let launch = Launch { program: program.clone(), purpose };
         run_once(args, build, operations, &folder, &interrupt, launch)
     };
-    let is_interrupted = || interrupt.comes_within(Duration::ZERO);
-    let run_own = |purpose| {
-        let Err(error) = run(&own, purpose) else { return Ok(()) };
-        let Some(needed) = error.downcast_ref().and_then(ReplayRefused::needed_version) else {
-            return Err(error);
-        };
-        let Some(previous) = builds::find(folder.path(), needed)? else { return Err(error) };
-        let command = previous.words().join(" ");
-        info!("the cluster crashed under another version; recovering first with `{command}`");
-        run(&previous, Purpose::Recover)
-            .with_context(|| format!("the previous version, `{command}`, has failed"))?;
-        if is_interrupted() { Ok(()) } else { run(&own, purpose) }
+    let serve = Purpose::Serve { version };
+    let Err(error) = run(&own, serve) else { return Ok(()) };
+    let Some(needed) = error.downcast_ref().and_then(ReplayRefused::needed_version) else {
+        return Err(error);
     };
-    loop {
-        let layout = folder.read_layout(args.partitions, args.replicated)?;
-        match layout.and_then(|it| it.replicated).map(|it| (it, it.log)) {
-            Some((_, LogPorts::Kafka(ports))) if !args.on_kafka => {
-                info!("this cluster's log is on Kafka; it takes a last checkpoint there first");
-                run_own(Purpose::Recover)?;
-                if is_interrupted() {
-                    return Ok(());
-                }
-                folder.set_log(LogPorts::LeavingKafka(ports))?;
-            }
-            Some((ports, LogPorts::LeavingKafka(_))) => {
-                let plan = || BothLogs::new(args, build, folder.path(), own.clone(), ports);
-                if !leave_kafka::copy(&folder, &interrupt, plan)? {
-                    return Ok(());
-                }
-            }
-            _ => return run_own(Purpose::Serve { version }),
-        }
-    }
+    let Some(previous) = builds::find(folder.path(), needed)? else { return Err(error) };
+    let command = previous.words().join(" ");
+    info!("the cluster crashed under another version; recovering first with `{command}`");
+    run(&previous, Purpose::Recover)
+        .with_context(|| format!("the previous version, `{command}`, has failed"))?;
+    if interrupt.comes_within(Duration::ZERO) { Ok(()) } else { run(&own, serve) }
 }
 
 struct Launch {

@@ -1,7 +1,7 @@
 //! Measures a log under the load of a sale. Latency runs from an append's scheduled time to its
 //! acknowledgement, and to its arrival at a reader.
 //!
-//!     cargo run --release -p epochwright-log --example latency -- kafka://A,B,C/scratch
+//!     cargo run --release -p epochwright-log --example latency -- embedded://A,B,C
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

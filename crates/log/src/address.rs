@@ -13,11 +13,13 @@ use crate::{Log, embedded, moving};
 
 const DEFAULT_PREFIX: &str = "epochwright";
 
-/// `embedded://HOST:PORT,...`, or `kafka://HOST:PORT,HOST:PORT[/TOPIC-PREFIX][?security=FILE]`.
+/// `embedded://HOST:PORT,...`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogAddress {
     /// The address of a lone server, or those of the replicas with commas between them.
     Embedded(String),
+    /// `kafka://HOST:PORT,...[/TOPIC-PREFIX][?security=FILE]`: the log of an earlier release, which can only be
+    /// [moved](crate::Move).
     Kafka {
         brokers: Vec<String>,
         prefix: String,
@@ -27,7 +29,9 @@ pub enum LogAddress {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("write embedded://HOST:PORT,..., or kafka://HOST:PORT,...[/TOPIC-PREFIX][?security=FILE]")]
+#[error(
+    "write embedded://HOST:PORT,... (`move-log --from` also takes kafka://HOST:PORT,...[/PREFIX][?security=FILE])"
+)]
 pub struct AddressError;
 
 impl FromStr for LogAddress {
@@ -83,7 +87,7 @@ impl fmt::Display for LogAddress {
 pub struct KafkaAddress {
     pub brokers: Vec<String>,
     pub topic: String,
-    /// As for a log.
+    /// A file with librdkafka's settings for TLS and SASL.
     pub security: Option<PathBuf>,
 }
 
@@ -125,11 +129,18 @@ pub async fn connect(address: &LogAddress) -> Result<Arc<dyn Log>, ConnectError>
     connect_over(&Links::default(), address).await
 }
 
-/// Like [`connect`], for an embedded log that may require a node's credentials.
+/// Like [`connect`], for a log that may require a node's credentials.
 pub async fn connect_over(
     links: &Links,
     address: &LogAddress,
 ) -> Result<Arc<dyn Log>, ConnectError> {
+    if let LogAddress::Kafka { .. } = address {
+        return Err(ConnectError(format!(
+            "Kafka can no longer be a cluster's log. Stop the cluster, start an empty embedded log, and \
+             run `move-log --from {address} --to embedded://HOST:PORT,...`; \
+             see docs/operations/moving-the-log.md"
+        )));
+    }
     let log = connect_unmoved(links, address).await?;
     until_connected(address, || moving::open(log.clone())).await
 }
@@ -148,7 +159,7 @@ pub(crate) async fn connect_unmoved(
             }
             #[cfg(not(feature = "kafka"))]
             LogAddress::Kafka { .. } => Err(AttemptError::Permanent(format!(
-                "cannot use the log {address}: this program was built without the feature \
+                "cannot read the log {address}: this program was built without the feature \
                  `kafka`; add it to the features of `epochwright` in Cargo.toml"
             ))),
         }
@@ -199,6 +210,15 @@ mod tests {
         let parse = |text: &str| text.parse::<KafkaAddress>().map(|it| it.topic).ok();
         assert_eq!(parse("kafka://a:1/sold?security=/a/b").as_deref(), Some("sold"));
         assert_eq!(["kafka://a:1?security=/a", "embedded://a:1"].map(parse), [None, None]);
+    }
+
+    #[tokio::test]
+    async fn a_log_on_kafka_is_refused_with_the_command_that_moves_it() {
+        let refusal = connect(&"kafka://127.0.0.1:1/sales".parse().unwrap()).await.err().unwrap();
+        assert!(
+            refusal.0.contains("`move-log --from kafka://127.0.0.1:1/sales --to "),
+            "{refusal}"
+        );
     }
 
     #[test]

@@ -16,8 +16,7 @@ const MARK: &[u8; 8] = b"\xffattach1";
 /// What [`attach`] adds to the length of a record and its attachment.
 pub const ATTACHMENT_HEADER_BYTES: usize = MARK.len() + size_of::<u32>();
 
-/// What to append to the control log of a [`Log`](crate::Log) that takes attachments. The attachment is
-/// the concatenation of `parts`.
+/// What to append to the control log of a [`Log`](crate::Log). The attachment is the concatenation of `parts`.
 pub fn attach(record: Bytes, parts: &[Bytes]) -> Bytes {
     if parts.is_empty() {
         return record;

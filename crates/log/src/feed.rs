@@ -1,4 +1,4 @@
-//! The bounded channel from a stream's fetcher to its reader. Every record of either log passes
+//! The bounded channel from a stream's fetcher to its reader. Every record passes
 //! through it, so it is where offsets are checked for gaps.
 
 use futures::StreamExt;
@@ -11,9 +11,7 @@ use crate::{LogError, Offset, Record, Stream};
 /// The fetcher's end of the channel.
 pub(crate) struct Feed {
     stream: Stream,
-    from: Offset,
     next: Offset,
-    last: Option<Record>,
     reader: mpsc::Sender<Vec<Result<Record, LogError>>>,
 }
 
@@ -24,10 +22,7 @@ impl Feed {
     ) -> (Feed, BoxStream<'static, Result<Record, LogError>>) {
         let (reader, mut batches) = mpsc::channel(TUNING.read_batches_ahead);
         let records = stream::poll_fn(move |context| batches.poll_recv(context));
-        (
-            Feed { stream, from, next: from, last: None, reader },
-            records.flat_map(stream::iter).boxed(),
-        )
+        (Feed { stream, next: from, reader }, records.flat_map(stream::iter).boxed())
     }
 
     pub(crate) fn stream(&self) -> Stream {
@@ -37,23 +32,6 @@ impl Feed {
     /// The offset of the record that the reader needs next.
     pub(crate) fn next(&self) -> Offset {
         self.next
-    }
-
-    /// Whether the reader was given a record at or after `offset`.
-    #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
-    pub(crate) fn has_passed(&self, offset: Offset) -> bool {
-        self.next > self.from.max(offset)
-    }
-
-    /// If a refetched record is the last one that the reader was given, checks that it has not
-    /// changed.
-    #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
-    pub(crate) fn check_refetched(&self, offset: Offset, bytes: &[u8]) -> Result<(), LogError> {
-        if self.last.as_ref().is_some_and(|last| last.offset == offset && last.bytes != bytes) {
-            let stream = self.stream;
-            return Err(LogError::Corrupt(format!("record {offset} of {stream} was replaced")));
-        }
-        Ok(())
     }
 
     pub(crate) fn is_abandoned(&self) -> bool {
@@ -72,7 +50,6 @@ impl Feed {
         }
         if !records.is_empty() {
             self.next += records.len() as u64;
-            self.last = records.last().cloned();
             let _ = self.reader.send(records.into_iter().map(Ok).collect()).await;
         }
         Ok(())

@@ -1,8 +1,9 @@
-//! The input and control logs, on Kafka or on the embedded server.
+//! The input and control logs, on a lone [`embedded`] server or on three replicas.
 //!
-//! Both implement [`Log`], whose documentation states the guarantees, and one conformance suite
-//! tests both. [`connect`] chooses one by its address. Kafka needs the Cargo feature `kafka`.
-//! Each also keeps the application's events, in [`Topics`]. A [`Move`] takes a cluster from one log to another.
+//! [`Log`] states the guarantees, and one conformance suite tests both. The log also keeps the application's
+//! events, in [`Topics`]. A [`Move`] takes a cluster from one log to another.
+//!
+//! The Cargo feature `kafka` adds a reader and a writer of Kafka's topics, and the move out of a log on Kafka.
 
 mod address;
 mod attachment;
@@ -30,7 +31,7 @@ pub use address::{AddressError, ConnectError, KafkaAddress, LogAddress, connect,
 pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
 #[cfg(feature = "kafka")]
 pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
-pub use moving::{Filler, Meanings, Move};
+pub use moving::{Filler, Move};
 pub use replica_status::{ReplicaState, ReplicaStatus};
 pub use space::{Rank, Space};
 pub use topics::{
@@ -122,34 +123,17 @@ pub trait Log: Send + Sync {
         self.append(stream, record)
     }
 
-    /// Tells how full the log is, whenever that changes and now and then. Kafka tells nothing.
+    /// Tells how full the log is, whenever that changes and now and then.
     fn watch_space(&self) -> BoxStream<'static, Space> {
         futures::stream::empty().boxed()
     }
-
-    /// Connects ahead of the first append to `stream`, which would otherwise take longer.
-    fn expect_appends(&self, _stream: Stream) {}
 
     /// Follows a stream without end, and waits through outages. The stream ends only after
     /// `Trimmed` or `Corrupt`. A reader that is not polled buffers a bounded amount.
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>>;
 
-    /// Like `read`, for a reader that can wait 100 ms for each record. It costs the log a few
-    /// requests per second, however many records there are.
-    fn read_slowly(
-        &self,
-        stream: Stream,
-        from: Offset,
-    ) -> BoxStream<'static, Result<Record, LogError>> {
-        self.read(stream, from)
-    }
-
-    /// Whether a control record may be made by [`attach`]. `read` then leaves out its attachment.
-    fn takes_attachments(&self) -> bool {
-        false
-    }
-
-    /// Like `read` of the control log, with each record's attachment in its place. That may be empty.
+    /// A control record may be made by [`attach`], and `read` then leaves out its attachment. This is like `read`
+    /// of the control log, with each record's attachment in its place. That may be empty.
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         let emptied = |record| Record { bytes: Bytes::new(), ..record };
         self.read(Stream::Control, from).map_ok(emptied).boxed()
@@ -164,20 +148,15 @@ pub trait Log: Send + Sync {
     /// The offsets that the stream holds now.
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
 
-    /// Succeeds if the leader of every stream answers.
-    async fn probe(&self) -> Result<(), LogError> {
-        self.bounds(Stream::Control).await.map(drop)
-    }
-
     /// Deletes exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
 
-    /// For a [`Move`] into this log, if it can refuse records that would get the wrong offsets.
+    /// For a [`Move`] into this log, if a cluster can move into it.
     fn filler(&self) -> Option<&dyn Filler> {
         None
     }
 
-    /// What this client knows of each replica, if this is the embedded log and it has any.
+    /// What this client knows of each replica, if the log has any.
     fn replicas(&self) -> Vec<ReplicaStatus> {
         Vec::new()
     }
@@ -188,21 +167,12 @@ pub trait Log: Send + Sync {
     /// Prepares to remove from the log's disks every record that `stream` has now. A trim alone does
     /// not do that, because it deletes only whole files, and never the newest.
     ///
-    /// The caller then waits for [`Roll::append_after`], appends a record, has the stream trimmed
-    /// past that record, waits for [`Roll::deleted_after`], and calls [`Log::confirm_deletion`].
-    async fn roll(&self, stream: Stream) -> Result<Roll, LogError>;
+    /// The caller then appends a record, has the stream trimmed past that record, waits for as long as this
+    /// returns, and calls [`Log::confirm_deletion`].
+    async fn roll(&self, stream: Stream) -> Result<Duration, LogError>;
 
     /// Waits for any replica that is late with its deletions, or away. An error names it.
     async fn confirm_deletion(&self) -> Result<(), LogError> {
         Ok(())
     }
-}
-
-/// The two waits of [`Log::roll`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Roll {
-    /// A record that is appended this much later goes into a newer file.
-    pub append_after: Duration,
-    /// Every running replica deletes a file within this time of the trim that freed it.
-    pub deleted_after: Duration,
 }

@@ -19,7 +19,7 @@ use crate::{LogError, Offset, Record};
 /// How long a topic keeps an event, unless the operator says otherwise.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// The most bytes of keys and values that one call of [`Topics::publish`] may have.
+/// The most bytes of values that one call of [`Topics::publish`] may have.
 pub const MAX_PUBLISH_BYTES: usize = crate::MAX_RECORD_BYTES;
 
 /// One event on its way into a topic.
@@ -27,8 +27,6 @@ pub const MAX_PUBLISH_BYTES: usize = crate::MAX_RECORD_BYTES;
 pub struct Message {
     /// Its partition is this number modulo the number of ends that [`Topics::publish`] returns.
     pub group: u32,
-    /// For Kafka's own consumers. A reader here does not get it.
-    pub key: Bytes,
     pub value: Bytes,
 }
 
@@ -47,15 +45,10 @@ pub type Start = (Offset, Option<Digest>);
 
 const FILLER: &str = r#"{"filler":"#;
 
-/// Whether a log has added this record itself, to get the trimmed ones before it off its disks.
+/// Whether an earlier release has added this record to a topic on Kafka, to get trimmed ones off the disks.
+/// A move keeps it, and it is no event.
 pub fn is_filler(record: &[u8]) -> bool {
     record.starts_with(FILLER.as_bytes())
-}
-
-/// Each is different, since a cursor may have its digest.
-#[cfg(feature = "kafka")]
-pub(crate) fn filler() -> Bytes {
-    format!("{FILLER}{}}}", rand::random::<u32>()).into()
 }
 
 /// A topic has one or more partitions. Each is an ordered sequence with one record for each message.
@@ -78,8 +71,8 @@ pub trait Topics: Send + Sync {
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError>;
 
     /// The same for a worker that has acted on the control log up to `read`. If that log has been trimmed
-    /// beyond there, the worker may have missed its eviction and a purge of these events. So a log that
-    /// can tell refuses them. Kafka cannot.
+    /// beyond there, the worker may have missed its eviction and a purge of these events. So the log
+    /// refuses them.
     async fn publish_fenced(
         &self,
         topic: &str,
@@ -89,13 +82,9 @@ pub trait Topics: Send + Sync {
         self.publish(topic, messages).await
     }
 
-    /// The offsets that each partition holds, or nothing if the topic does not exist. A Kafka broker
-    /// that has been replaced, and does not know it yet, may answer with those of an earlier time.
+    /// The offsets that each partition holds, or nothing if the topic does not exist. They include every
+    /// message whose publication was confirmed before this call.
     async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError>;
-
-    /// The same, but never those of an earlier time: they include every message whose publication was
-    /// confirmed before this call. On Kafka that takes the agreement of the brokers.
-    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError>;
 
     /// Follows as many partitions as `from` has offsets. It ends after its first error, which need
     /// not be lasting. While there are no records it gives an empty batch about once a second.
@@ -104,16 +93,6 @@ pub trait Topics: Send + Sync {
         topic: &str,
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>>;
-
-    /// The same for a caller that wants only each partition's first record. It does not wait behind
-    /// readers that are catching up, so the caller must limit how many it has at once.
-    fn peek(
-        &self,
-        topic: &str,
-        from: &[Offset],
-    ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
-        self.read(topic, from)
-    }
 
     /// Where a topic with these `bounds` starts, for a cluster that has no record of it yet. An earlier
     /// release may have dropped more than they show.
@@ -131,16 +110,13 @@ pub trait Topics: Send + Sync {
         Ok(0)
     }
 
-    /// Tells the cluster's time since 1970, which Kafka's own consumers see on later messages.
-    fn set_time(&self, _now: Duration) {}
-
     /// How long the operator wants the topic's events kept, unless for ever.
     async fn retention(&self, topic: &str) -> Result<Option<Duration>, LogError>;
 
     /// Every topic that exists.
     async fn names(&self) -> Result<Vec<String>, LogError>;
 
-    /// Deletes each partition's records before its offset. Kafka may show them again after a restart.
+    /// Deletes each partition's records before its offset.
     async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError>;
 
     /// Returns once no running replica has the bytes of what the last successful trim deleted. If it
@@ -160,7 +136,7 @@ pub async fn records_at(
     let read = async {
         let mut batches = None;
         while wanted.iter().any(Option::is_some) {
-            let batch = batches.get_or_insert_with(|| topics.peek(topic, &from)).next().await;
+            let batch = batches.get_or_insert_with(|| topics.read(topic, &from)).next().await;
             let records = match batch.ok_or_else(|| LogError::unavailable("a reader has ended"))? {
                 Err(LogError::Corrupt(_)) => break,
                 records => records.map_err(LogError::unavailable)?,

@@ -1,4 +1,4 @@
-//! The timeouts and sizes of both logs, each with its reason.
+//! The timeouts and sizes of the log and of the clients of Kafka, each with its reason.
 //!
 //! The settings that are only passed to librdkafka are in `kafka/settings.rs`.
 
@@ -8,8 +8,7 @@ use std::time::Duration;
 pub(crate) struct Tuning {
     /// How long an append, a trim or a query may wait for the log. It outlasts a leader election.
     pub(crate) timeout: Duration,
-    /// Added to the times after which a log should have started or deleted a file. It covers a slow
-    /// disk, and small differences between brokers' clocks.
+    /// Added to the times after which a log should have deleted a file. It covers a slow disk.
     pub(crate) deletion_margin: Duration,
     /// Bounds the memory of one client's unacknowledged appends to one stream.
     pub(crate) max_pending_bytes: usize,
@@ -119,70 +118,13 @@ pub(crate) struct ReplicaTuning {
     pub(crate) scrub_pause: Duration,
 }
 
-/// The Kafka client. journal/log.md has the measurements.
+/// The clients of Kafka.
 #[cfg(feature = "kafka")]
 pub(crate) struct KafkaTuning {
-    /// A new topic's `segment.ms`. Kafka deletes only closed segments, so a purge waits this long. Under
-    /// load segments fill much sooner.
-    pub(crate) segment_age: Duration,
-    /// A purge refuses a topic with a longer `segment.ms`, instead of waiting for days.
-    pub(crate) max_segment_age: Duration,
     /// A broker that takes longer over a request is treated as down.
     pub(crate) request_timeout: Duration,
     /// The pause before a retry. It is short, because it adds to the time of a failover.
     pub(crate) retry_pause: Duration,
-    /// An append that has taken this long is late, and so is the next record of a busy stream.
-    /// Either starts a search for a new leader.
-    pub(crate) late: Duration,
-    /// How often a search asks for the leaders. It adds to the time of a failover.
-    pub(crate) search_interval: Duration,
-    /// How long a search lasts if nothing shows that it is over. It covers a leader election.
-    pub(crate) search_duration: Duration,
-    /// Bounds one request of a search, so that a frozen broker delays it little.
-    pub(crate) metadata_timeout: Duration,
-    /// After this many failed requests in a row, the searching client is replaced.
-    pub(crate) max_search_failures: u32,
-    /// The same for a new client, which has to connect first.
-    pub(crate) max_search_failures_at_start: u32,
-    /// How long an idle reader's thread blocks, and so how soon it notices that its reader was
-    /// dropped.
-    pub(crate) idle_poll: Duration,
-    /// After an outage, a consumer can keep waiting for records that already exist. So after this
-    /// long without a record, another client checks where the stream ends.
-    pub(crate) idle_check_after: Duration,
-    /// Bounds that check. It is short, because records that arrive meanwhile have to wait.
-    pub(crate) idle_check_timeout: Duration,
-    /// Bounds how long the first record of a batch waits while more are gathered.
-    pub(crate) max_batch_records: usize,
-    /// How many different short ends a reader tolerates before it reports lost records. It allows
-    /// for more than three replicas, and for one that was about to confirm a record.
-    pub(crate) max_deposed_leaders: usize,
-    /// How long a reader stays with a follower, after the leader has served a damaged record.
-    pub(crate) follower_for: Duration,
-    /// How long a leader must be out of reach before its partitions are moved. The bundled Kafka
-    /// replaces a dead one sooner. A Kafka that drops followers early gets a shorter wait.
-    pub(crate) unreachable_for: Duration,
-    /// The pause between checks that the brokers can be reached. It can add to that wait.
-    pub(crate) doubt_pause: Duration,
-    /// How many producers of events a process keeps for all its topics. Each has six threads.
-    pub(crate) publishers: usize,
-    /// A producer of events has threads and connections, so it is closed after this long without use.
-    pub(crate) idle_publisher: Duration,
-    /// How much longer than its settings say a broker may take to delete a segment. By default, one that
-    /// has just started deletes none for 30 s.
-    pub(crate) late_deletion: Duration,
-    /// How often a producer whose events are late is told to look for their leaders.
-    pub(crate) publisher_search_interval: Duration,
-    /// After this long without a record, a topic's reader is given an empty batch.
-    pub(crate) topic_idle_poll: Duration,
-    /// A topic's reader gets small batches, since each of a gateway's many readers holds a few.
-    pub(crate) topic_batch_bytes: usize,
-    /// A reader that takes no batch for this long loses its consumer. A new one starts much sooner.
-    pub(crate) slow_topic_reader: Duration,
-    /// How many of a process's readers of topics may catch up at once. Each takes up to 16 MiB.
-    pub(crate) max_readers_behind: usize,
-    /// How long each does so while others wait. Starting its next consumer takes a tenth of that.
-    pub(crate) reader_turn: Duration,
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
@@ -237,32 +179,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     #[cfg(feature = "kafka")]
     kafka: KafkaTuning {
-        segment_age: Duration::from_secs(30),
-        max_segment_age: Duration::from_secs(600),
         request_timeout: Duration::from_secs(1),
         retry_pause: Duration::from_millis(20),
-        late: Duration::from_millis(200),
-        search_interval: Duration::from_millis(25),
-        search_duration: Duration::from_secs(3),
-        metadata_timeout: Duration::from_millis(100),
-        max_search_failures: 2,
-        max_search_failures_at_start: 10,
-        idle_poll: Duration::from_millis(500),
-        idle_check_after: Duration::from_secs(2),
-        idle_check_timeout: Duration::from_millis(200),
-        max_batch_records: 1024,
-        max_deposed_leaders: 8,
-        follower_for: Duration::from_secs(30),
-        unreachable_for: Duration::from_secs(3),
-        doubt_pause: Duration::from_millis(500),
-        publishers: 4,
-        idle_publisher: Duration::from_secs(300),
-        late_deletion: Duration::from_secs(60),
-        publisher_search_interval: Duration::from_millis(100),
-        topic_idle_poll: Duration::from_secs(1),
-        topic_batch_bytes: 256 << 10,
-        slow_topic_reader: Duration::from_secs(2),
-        max_readers_behind: 16,
-        reader_turn: Duration::from_millis(500),
     },
 };

@@ -155,7 +155,6 @@ fn run<S: Subcommands>(
         Command::Up(args) => {
             let build = Build {
                 is_launcher: S::has_subcommand(launcher::SUBCOMMAND),
-                kafka: cfg!(feature = "kafka"),
                 s3: cfg!(feature = "s3"),
                 has_actions: !application.actions().is_empty(),
             };

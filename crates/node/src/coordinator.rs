@@ -26,7 +26,7 @@ pub(crate) struct Args {
     /// Where workers send their heartbeats
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
-    /// embedded://HOST:PORT,... or kafka://HOST:PORT,...
+    /// The log: embedded://HOST:PORT,...
     #[arg(long)]
     log: LogAddress,
     /// The number of partitions of a new cluster. An existing cluster keeps its own

@@ -243,11 +243,6 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease, view: ViewNumber) -> an
     let streams = Vec::from_iter((0..log.shards()).map(Stream::Shard).chain([Stream::Control]));
     let rolls =
         try_join_all(streams.iter().map(|stream| through_outage(|| log.roll(*stream)))).await?;
-    let append_after = rolls.iter().map(|roll| roll.append_after).max().unwrap_or_default();
-    if !append_after.is_zero() {
-        eprintln!("Log: waiting {append_after:.0?}, until it can start new files.");
-        sleep(append_after).await;
-    }
     let trim = async |stream: &Stream| {
         let marker = match stream {
             Stream::Control => lease.repeat().await?,
@@ -259,7 +254,7 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease, view: ViewNumber) -> an
         anyhow::Ok(())
     };
     try_join_all(streams.iter().map(trim)).await?;
-    let deleted_after = rolls.iter().map(|roll| roll.deleted_after).max().unwrap_or_default();
+    let deleted_after = rolls.into_iter().max().unwrap_or_default();
     eprintln!("Log: trimmed. Waiting {deleted_after:.0?}, until it has deleted the old files.");
     sleep(deleted_after).await;
     let confirmed = through_outage(|| log.confirm_deletion()).await;

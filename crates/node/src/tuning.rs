@@ -164,7 +164,7 @@ pub(crate) struct NetworkTuning {
     /// must discard a segment of each at once stalls every append.
     pub(crate) trim_spread: Duration,
     /// The pause between attempts to publish events grows up to this, because each attempt may
-    /// cost Kafka a new producer.
+    /// cost the log a new connection.
     pub(crate) max_publish_pause: Duration,
 }
 

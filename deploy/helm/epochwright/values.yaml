@@ -3,8 +3,8 @@
 image: ""
 imagePullSecrets: []
 
-# Leave it empty, and the chart runs three replicas of the embedded log. Or name a log of your own,
-# such as kafka://kafka-0:9092,kafka-1:9092,kafka-2:9092/sales. Change it only with `move-log`.
+# Leave it empty, and the chart runs three replicas of the embedded log. Or name one that runs elsewhere,
+# such as embedded://log-0:7600,log-1:7600,log-2:7600. Change it only with `move-log`.
 log: ""
 # Such as s3://sales or s3://sales?endpoint=https://s3.example.com. Required.
 store: ""

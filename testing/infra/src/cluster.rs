@@ -12,7 +12,7 @@ use nix::sys::signal::Signal;
 use crate::Lease;
 use crate::{ceph, replicas};
 
-/// Enough for a first replicated start, which installs Kafka and Ceph, on a small machine.
+/// Enough for a first replicated start, which installs Ceph, on a small machine.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A cluster under a child `up` process, on free ports. Dropping it kills everything.

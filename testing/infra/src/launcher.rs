@@ -4,16 +4,24 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use epochwright_local::launcher::{LauncherRequest, Prepared, SUBCOMMAND};
+use epochwright_local::leave_kafka;
 
-use crate::{ceph, kafka, replicas, tools};
+use crate::{ceph, kafka, tools};
 
 #[derive(clap::Subcommand)]
 pub enum Launcher {
-    /// Run one node of a three-node Kafka cluster for tests and benchmarks, installing Kafka if needed
-    Kafka(kafka::KafkaArgs),
     /// Run one node of a Ceph store for tests and benchmarks, installing Ceph if needed
     #[command(subcommand)]
     Ceph(ceph::CephNode),
+    /// Move the log of an earlier release's replicated folder from Kafka to three replicas
+    #[command(name = leave_kafka::SUBCOMMAND)]
+    LeaveKafka {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        tools: tools::Tools,
+    },
     /// Answer a request from `up`
     #[command(name = SUBCOMMAND, hide = true)]
     Answer { question: String },
@@ -22,7 +30,7 @@ pub enum Launcher {
 impl Launcher {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Kafka(args) => match kafka::run(args)? {},
+            Self::LeaveKafka { dir, tools } => kafka::leave(&dir, &tools.dir),
             Self::Ceph(node) => ceph::run(&node),
             Self::Answer { question } => answer(
                 serde_json::from_str(&question)
@@ -41,12 +49,6 @@ fn answer(question: LauncherRequest) -> anyhow::Result<()> {
             let (tools, store) =
                 (tools.display().to_string(), ceph::store_address(&gateways, &dir, keys.as_ref())?);
             println!("{}", serde_json::to_string(&Prepared { tools, store })?);
-        }
-        LauncherRequest::IsLogComplete { peers, key_file } => {
-            ensure!(
-                replicas::kafka_caught_up(&peers, key_file.as_deref()),
-                "a log replica is missing or behind"
-            );
         }
         LauncherRequest::IsStoreComplete { tools, dir, monitors, key_file } => {
             let cli = ceph::CephCli::open(&tools, &dir, &monitors, key_file.as_deref())?;

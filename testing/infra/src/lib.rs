@@ -1,6 +1,6 @@
 //! Kafka and Ceph for tests and benchmarks, and a [`Cluster`] into which a test can inject faults.
 //!
-//! The subcommands of a [`Launcher`] install Kafka and Ceph and run one node of either. They are
+//! The subcommands of a [`Launcher`] install Ceph and run one node of it. They are
 //! what `up --replicated` needs, as [`epochwright_local::launcher`] describes. The binary
 //! `epochwright-infra` has only those subcommands, and works with any application. The examples
 //! have them built in.

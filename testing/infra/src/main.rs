@@ -8,7 +8,7 @@ use epochwright_infra::Launcher;
 use tracing_subscriber::EnvFilter;
 
 #[derive(Parser)]
-#[command(about = "Runs Kafka and Ceph for tests; give its path to `up --replicated --launcher`")]
+#[command(about = "Runs Ceph for tests; give its path to `up --replicated --launcher`")]
 struct Arguments {
     #[command(subcommand)]
     command: Launcher,

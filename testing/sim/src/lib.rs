@@ -11,7 +11,7 @@
 //! even one that is lost. A panic, or a worker that halts, fails the run too.
 //!
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
-//! bookkeeping), the internals of Kafka and S3, and damaged data other than the writes for a redo.
+//! bookkeeping), the internals of the log and S3, and damaged data other than the writes for a redo.
 
 mod actions;
 mod additions;

@@ -43,7 +43,7 @@ pub(crate) struct Large {
     /// How many workers `failover` kills, or how many turns each contender has in the other parts
     #[arg(long, default_value_t = 1)]
     rounds: u64,
-    /// Use the embedded log and a folder, instead of Kafka and Ceph
+    /// Use a lone log and a folder, instead of replicas and Ceph
     #[arg(long)]
     unreplicated: bool,
     /// A Larkspur binary to measure, instead of a build of this checkout

@@ -85,12 +85,6 @@ impl View {
         self.members.iter().any(|member| !members.contains(member))
     }
 
-    /// The first member, and those that would be first if it or its machine were lost.
-    pub(crate) fn first_and_successors(&self) -> impl Iterator<Item = &Member> {
-        let elsewhere = self.members.iter().find(|it| it.machine() != self.members[0].machine());
-        self.members.iter().take(2).chain(elsewhere)
-    }
-
     /// How many machines its members run on.
     pub fn machines(&self) -> u16 {
         BTreeSet::from_iter(self.members.iter().map(Member::machine)).len() as u16

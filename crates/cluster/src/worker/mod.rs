@@ -282,14 +282,6 @@ impl Worker {
         matches!(&self.phase, Phase::Running(it) if it.membership.input_reader.awaits_record())
     }
 
-    /// Whether this worker appends the cuts, or would after one failure or in the planned view.
-    pub fn may_append_cuts(&self) -> bool {
-        let Context { history, identity, .. } = &self.context;
-        let planned = self.replicas.planned_view.as_ref().map(|it| it.view());
-        let views = history.view().into_iter().chain(planned);
-        views.flat_map(View::first_and_successors).any(|it| *it == identity.member)
-    }
-
     /// What it has read of the control log, if it is worker 0 of the newest view there.
     pub fn control_log_if_first(&self) -> Option<&crate::ControlLog> {
         let Context { history, identity, .. } = &self.context;
@@ -307,24 +299,6 @@ impl Worker {
         let cx = &self.context;
         let version = cx.history.log().version().or(cx.history.view().map(View::version));
         version.filter(|it| matches!(self.phase, Phase::Spare) && *it != cx.application())
-    }
-
-    /// The cluster's time since 1970, as of the last cut.
-    pub fn time(&self) -> Duration {
-        Duration::from_micros(self.context.history.last_cut().map_or(0, |cut| cut.stamp.time))
-    }
-
-    /// The date for events that are published now. The cluster's time may be days behind while it stands
-    /// still, or until this view has a cut, and they would expire when it catches up. This worker's clock
-    /// then stands in if it is later.
-    pub fn event_date(&self) -> Duration {
-        let Context { history, now, .. } = &self.context;
-        match history.last_cut() {
-            Some(cut) if cut.view == history.view_number() && cut.time.standstill.is_none() => {
-                self.time()
-            }
-            _ => self.time().max(Duration::from_micros(now.unix_micros)),
-        }
     }
 
     /// For its heartbeats, so that the coordinators carry the time too.

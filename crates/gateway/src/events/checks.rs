@@ -1,6 +1,6 @@
 //! Lets a topic's readers share the questions with which they check on it each second.
 //!
-//! Those of hundreds of readers would queue at Kafka until they time out. A reader only takes the
+//! Those of hundreds of readers would queue at the log until they time out. A reader only takes the
 //! answer to a question that began after its own wish to ask, so that is as fresh as its own would be.
 
 use std::collections::BTreeMap;

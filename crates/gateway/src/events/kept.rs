@@ -125,7 +125,7 @@ impl Kept {
         let unread = |cursor: &Cursor, at: usize| cursor.next[at]..self.bounds[at].end;
         let mut events = 0;
         if cursor.distance_to(&self.ends()) > 0 {
-            events = in_turn(self.count_first(|from| topics.peek(topic, from), cursor)).await?;
+            events = in_turn(self.count_first(|from| topics.read(topic, from), cursor)).await?;
         }
         let lasts = partitions.map(|at| unread(cursor, at).next_back()).collect();
         events += cursor.distance_to(&self.ends());

@@ -1,13 +1,12 @@
 //! Serves topics of events from the log. Workers take no part, so no reader can slow a commit.
 //!
 //! A stream that is to end must have every event of every transaction that was answered before it
-//! was asked for. The gateway may be behind in the control log, and a deposed Kafka broker may be
-//! behind in the topic, so neither is simply asked where it ends:
+//! was asked for. The gateway may be behind in the control log, so:
 //!
 //! 1. The gateway appends a record to the input log, and waits for a cut that has taken it. That cut was
 //!    appended after the request came, so all that had been answered is in earlier epochs.
 //! 2. It waits for a cut which says that the topic has the events of those epochs.
-//! 3. It asks the log where the topic ends, in a way that no deposed broker can answer.
+//! 3. It asks the log where the topic ends.
 //!
 //! The cluster's [record](epochwright_cluster::TopicRecord) of a topic says where it starts, whatever
 //! the log shows. If the log lacks events that were not dropped, no reader is let past them.
@@ -213,7 +212,7 @@ impl Events {
         let is_published = |cut: &Cut| cut.epoch >= epoch && cut.events.has_published(topic, epoch);
         let before =
             control.wait_for(|it| it.last_cut().is_some_and(is_published)).await.ok()?.clone();
-        let shown = Shown::ask(&*topics, topic, topics.confirmed_bounds(topic)).await.ok()?;
+        let shown = Shown::ask(&*topics, topic, topics.bounds(topic)).await.ok()?;
         let mut loss = loss(&before, &shown);
         if loss == Some(Loss::Oldest) {
             // They may have been dropped just now.
@@ -255,7 +254,7 @@ const UNAVAILABLE: Refusal = Refusal::fixed(
     "the log does not have this topic's events ready; ask again",
 );
 
-/// Says which cluster and which log a cursor is of. A new cluster or a restore may use new Kafka topics
+/// Says which cluster and which log a cursor is of. A new cluster or a restore may have topics
 /// with the old names, and the old offsets mean nothing there.
 fn identity(log: &dyn Log, control: &ControlLog) -> Option<u64> {
     let cluster = control.view()?.secret.hash(b"");
@@ -273,7 +272,7 @@ pub async fn cursor_offsets(
     let (topics, identity) = (log.topics(), identity(log, &control.borrow()));
     let cursor = identity.and_then(|identity| Cursor::parse(cursor, topic, identity).ok());
     let Some(mut cursor) = cursor else { return Ok(None) };
-    let shown = Shown::ask(&*topics, topic, topics.confirmed_bounds(topic)).await?;
+    let shown = Shown::ask(&*topics, topic, topics.bounds(topic)).await?;
     let kept = shown.without_dropped(&*topics, control, topic).await?;
     if kept.bounds.is_empty()
         || cursor.bind(kept.incarnation).is_err()

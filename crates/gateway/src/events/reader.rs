@@ -181,7 +181,7 @@ impl Reader {
             if fence.is_some_and(|fence| epoch_of(&bytes).is_some_and(|epoch| epoch < fence)) {
                 continue;
             }
-            // Anything else was put in a Kafka topic by some other program.
+            // Anything else is a gap that was given up, or came from Kafka with a move.
             if bytes.starts_with(br#"{"position":"#) {
                 lines.extend_from_slice(br#"{"cursor":""#);
                 self.cursor.write(&mut lines);
@@ -241,7 +241,7 @@ impl Reader {
 
     /// Whether the topic has gained a partition, or one has had records to give for two checks.
     async fn is_stuck(&mut self, source: &mut Source) -> io::Result<bool> {
-        // Kafka's consumer goes on into a new topic of the same name. A later check will do, if the
+        // The topic may have been made again. A later check will do, if the
         // log does not say.
         let incarnation = self.checks.incarnation.ask(self.topics.incarnation(&self.topic)).await;
         self.bind(incarnation.unwrap_or_default())?;

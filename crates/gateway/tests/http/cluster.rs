@@ -92,7 +92,7 @@ pub(crate) struct State {
     pub(crate) damaged_event: Option<Offset>,
     /// That of the next view.
     pub(crate) secret: u128,
-    /// The end that a deposed broker gives for it.
+    /// The end that the log gives for it, if that is too early.
     pub(crate) stale_end: Option<Offset>,
     /// What each cut says about events.
     pub(crate) progress: EventProgress,
@@ -220,11 +220,6 @@ impl State {
         record.starts = vec![(first, self.events[..first as usize].last().map(|it| digest(it)))];
         self.topic_changes = vec![self.decided.topics().change("tickets", Some(record))];
         self.first_event = first;
-    }
-
-    /// As worker 0 does, if another topic needs the place of one that has no events left.
-    pub(crate) fn remove_topics_record(&mut self) {
-        self.topic_changes = vec![self.decided.topics().change("tickets", None)];
     }
 
     /// As a purge does, once the topic has all events from before `epoch`.
@@ -390,7 +385,7 @@ impl Log for Cluster {
         stream::try_unfold((self.clone(), from), next).boxed()
     }
 
-    async fn roll(&self, _: Stream) -> Result<epochwright_log::Roll, LogError> {
+    async fn roll(&self, _: Stream) -> Result<std::time::Duration, LogError> {
         unreachable!("a gateway never purges")
     }
 
@@ -428,13 +423,6 @@ impl Topics for Cluster {
         let State { events, first_event, stale_end, .. } = &*self.state();
         let kept = *first_event..stale_end.unwrap_or(events.len() as Offset);
         Ok(Vec::from_iter((!events.is_empty()).then_some(kept)))
-    }
-
-    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
-        if self.state().stale_end.is_some() {
-            return Err(LogError::Unavailable("only a deposed broker answers".into()));
-        }
-        Topics::bounds(self, topic).await
     }
 
     fn read(&self, _: &str, from: &[Offset]) -> BoxStream<'static, Result<TopicRecords, LogError>> {

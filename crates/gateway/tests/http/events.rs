@@ -69,7 +69,7 @@ async fn bad_requests_are_rejected() {
 }
 
 #[tokio::test]
-async fn a_stream_that_ends_waits_for_unpublished_events_and_distrusts_a_stale_broker() {
+async fn a_stream_that_ends_waits_for_unpublished_events_and_distrusts_an_end_before_the_cuts() {
     let (cluster, gateway) = Cluster::start().await;
     let client = Client::new(gateway);
     publish(&cluster, [0]);
@@ -91,22 +91,6 @@ async fn a_stream_that_ends_waits_for_unpublished_events_and_distrusts_a_stale_b
     assert_eq!(client.get(ALL).await.summary(), "503 retry unavailable");
     cluster.change(|state| (state.stale_end, _) = (None, state.events.pop()));
     assert_eq!(client.get(ALL).await.summary(), "503 retry unavailable");
-}
-
-/// The cuts name no end, as when it has not moved for an hour.
-#[tokio::test]
-async fn a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic() {
-    let (cluster, gateway) = Cluster::start().await;
-    publish(&cluster, [0, 1]);
-    cluster.change(|state| state.stale_end = Some(1));
-    let response = Client::new(gateway).get(ALL).await;
-    if response.status == 200 {
-        assert_eq!(
-            response.lines().iter().filter(|it| !it["value"].is_null()).count(),
-            2,
-            "the stream ended early"
-        );
-    }
 }
 
 #[tokio::test]
@@ -321,20 +305,6 @@ async fn dropped_events_are_not_served_although_the_log_shows_them_again() {
     cluster.change(|state| state.first_event = 0);
     assert_eq!(values(client, ALL).await, [2, 3]);
     assert_eq!(client.get(&format!("{ALL}&after={cursor}")).await.status, 410);
-}
-
-/// A known issue: see `journal/bugs/K7.md`.
-#[tokio::test]
-#[should_panic(expected = "they are served again")]
-async fn nor_are_they_once_their_topic_has_given_up_its_record() {
-    let (cluster, gateway) = Cluster::start().await;
-    let client = Client::new(gateway);
-    publish(&cluster, 0..4);
-    drop_events(&cluster, client, 4).await;
-    cluster.change(|state| state.remove_topics_record());
-    assert_eq!(values(client, ALL).await, [0; 0]);
-    cluster.change(|state| state.first_event = 0);
-    assert_eq!(values(client, ALL).await, [0; 0], "they are served again");
 }
 
 #[tokio::test]

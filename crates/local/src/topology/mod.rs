@@ -11,7 +11,6 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 
-pub(crate) use self::replicated::{BothLogs, new_replica};
 pub(crate) use self::worker_factory::WorkerFactory;
 use crate::folder::{self, DataLayout};
 use crate::launcher::Build;

@@ -1,84 +1,40 @@
 //! The replicas of a topology's log and store.
 
 use std::net::SocketAddr;
-use std::path::Path;
 
 use anyhow::ensure;
-use epochwright_link::Links;
 use epochwright_log::embedded::are_replicas_healthy;
 use tracing::info;
 
 use super::{Storage, TopologyBuilder};
-use crate::Program;
 use crate::folder::{LogPorts, QuorumPorts};
-use crate::launcher::{Build, KAFKA_PORTS, Launcher, LauncherRequest, OSD_PORTS};
-use crate::manifest::{Process, Role};
+use crate::launcher::{Build, Launcher, LauncherRequest, OSD_PORTS};
+use crate::manifest::Role;
 use crate::readiness::Check;
-use crate::up::UpArgs;
-
-/// The brokers of a folder that is [leaving Kafka](crate::leave_kafka), and the replicas that follow them.
-pub(crate) struct BothLogs {
-    pub processes: Vec<Process>,
-    /// These checks pass once all six have every record of their log.
-    pub checks: Vec<Check>,
-    pub links: Links,
-    /// The old log's, and the new one's.
-    pub addresses: [String; 2],
-    /// Those of the brokers.
-    pub ports: [u16; 3],
-}
-
-/// A replica's name, and so its folder's, until it takes a broker's place.
-pub(crate) fn new_replica(index: usize) -> String {
-    format!("new-log-{index}")
-}
-
-impl BothLogs {
-    pub(crate) fn new(
-        args: &UpArgs,
-        build: Build,
-        dir: &Path,
-        program: Program,
-        quorum: QuorumPorts,
-    ) -> anyhow::Result<Self> {
-        let mut builder = TopologyBuilder::new(args, dir, program)?;
-        builder.reserve_quorum_ports(quorum)?;
-        let (launcher, (ports, _)) = (builder.launcher(build, quorum.log)?, quorum.log.ranges());
-        let old = builder.kafka(&launcher, ports)?;
-        let temporary = builder.take_three(1)?;
-        let new = builder.embedded_replicas(temporary, new_replica);
-        let TopologyBuilder { processes, replica_checks: checks, security, .. } = builder;
-        Ok(Self { processes, checks, links: security.links, addresses: [old, new], ports })
-    }
-}
 
 impl LogPorts {
-    /// Each replica's first port, and how many it has.
-    fn ranges(self) -> ([u16; 3], u16) {
-        match self {
-            Self::Embedded(ports) => (ports, 1),
-            Self::Kafka(ports) | Self::LeavingKafka(ports) => (ports, KAFKA_PORTS),
-        }
+    fn ports(self) -> [u16; 3] {
+        let (Self::Embedded(ports) | Self::Kafka(ports)) = self;
+        ports
     }
 }
 
 impl TopologyBuilder<'_> {
     pub(super) fn choose_quorum_ports(&mut self) -> anyhow::Result<QuorumPorts> {
-        let log = match self.args.on_kafka {
-            true => LogPorts::Kafka(self.take_three(KAFKA_PORTS)?),
-            false => LogPorts::Embedded(self.take_three(1)?),
-        };
-        Ok(QuorumPorts { log, monitors: self.take_three(1)? })
+        Ok(QuorumPorts {
+            log: LogPorts::Embedded(self.take_three()?),
+            monitors: self.take_three()?,
+        })
     }
 
-    fn take_three(&mut self, width: u16) -> anyhow::Result<[u16; 3]> {
-        Ok([self.ports.take(width)?, self.ports.take(width)?, self.ports.take(width)?])
+    fn take_three(&mut self) -> anyhow::Result<[u16; 3]> {
+        Ok([self.ports.take(1)?, self.ports.take(1)?, self.ports.take(1)?])
     }
 
     pub(super) fn reserve_quorum_ports(&mut self, ports: QuorumPorts) -> anyhow::Result<()> {
-        let (log, width) = ports.log.ranges();
+        let log = ports.log.ports();
         let (first, last) = (log[0], ports.monitors[2]);
-        for port in log.into_iter().flat_map(|first| first..first + width).chain(ports.monitors) {
+        for port in log.into_iter().chain(ports.monitors) {
             ensure!(
                 self.ports.reserve(port),
                 "port {port} is in use, and this cluster's log and store cannot move from \
@@ -93,21 +49,12 @@ impl TopologyBuilder<'_> {
         Ok(())
     }
 
-    fn launcher(&self, build: Build, log: LogPorts) -> anyhow::Result<Launcher> {
-        ensure!(
-            build.kafka || matches!(log, LogPorts::Embedded(_)),
-            "this cluster's log is on Kafka, and this program was built without the feature `kafka`; \
-             keep that feature of `epochwright` in Cargo.toml until `up` has moved the log"
-        );
-        Launcher::find(self.args.launcher.as_deref(), build)
-    }
-
     pub(super) fn replicated(
         &mut self,
         build: Build,
         ports: QuorumPorts,
     ) -> anyhow::Result<Storage> {
-        let launcher = &self.launcher(build, ports.log)?;
+        let launcher = &Launcher::find(self.args.launcher.as_deref(), build)?;
         let (mut osds, mut gateways) = (Vec::new(), Vec::new());
         for index in 0..ports.monitors.len() {
             osds.push(self.free_address(&format!("store-{index}"), OSD_PORTS)?);
@@ -115,12 +62,7 @@ impl TopologyBuilder<'_> {
         }
         let key_file = self.security.protect_store(self.dir)?;
         let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways, key_file)?;
-        let log = match ports.log {
-            LogPorts::Embedded(ports) => self.embedded_replicas(ports, |at| format!("log-{at}")),
-            LogPorts::Kafka(ports) | LogPorts::LeavingKafka(ports) => {
-                self.kafka(launcher, ports)?
-            }
-        };
+        let log = self.embedded_replicas(ports.log.ports());
         let monitors = self.addresses("store-monitor", ports.monitors);
         self.ceph(launcher, [&monitors, &osds, &gateways], &prepared.tools);
         let size = |index| {
@@ -132,12 +74,12 @@ impl TopologyBuilder<'_> {
         Ok(Storage { log, store: prepared.store, store_mib })
     }
 
-    fn embedded_replicas(&mut self, ports: [u16; 3], name: fn(usize) -> String) -> String {
+    fn embedded_replicas(&mut self, ports: [u16; 3]) -> String {
         let addresses = self.addresses("log", ports);
         let (replicas, links) = (list(&addresses), self.security.links.clone());
         for (index, listen) in addresses.iter().enumerate() {
             let options = ["--listen", &listen.to_string(), "--replicas", &replicas];
-            self.add_log(&name(index), &options);
+            self.add_log(&format!("log-{index}"), &options);
         }
         let address = format!("embedded://{replicas}");
         let are_healthy = move || are_replicas_healthy(&links, &replicas);
@@ -145,29 +87,6 @@ impl TopologyBuilder<'_> {
         check.needs_own_release = true;
         self.replica_checks.push(check);
         address
-    }
-
-    fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3]) -> anyhow::Result<String> {
-        let key_file = self.security.protect_kafka(self.dir)?;
-        let tools = self.args.tools.as_ref().map(|tools| format!("--tools={tools}"));
-        let peers = list(&self.addresses("log", ports));
-        for index in 0..ports.len() {
-            let id = index.to_string();
-            let mut words = vec!["kafka", "--node-id", &id, "--peers", &peers];
-            words.extend(tools.as_deref());
-            self.add_running(
-                &launcher.0,
-                &format!("log-{index}"),
-                Role::Log,
-                &words,
-                Some("--dir"),
-            );
-        }
-        let security = key_file.as_ref().map(|file| format!("?security={}", file.display()));
-        let address = format!("kafka://{peers}{}", security.unwrap_or_default());
-        let request = LauncherRequest::IsLogComplete { peers, key_file };
-        self.replica_checks.push(launcher.check("all three Kafka brokers", request));
-        Ok(address)
     }
 
     fn ceph(
@@ -215,7 +134,8 @@ mod tests {
     use clap::Parser;
 
     use super::*;
-    use crate::up::Purpose;
+    use crate::Program;
+    use crate::up::{Purpose, UpArgs};
 
     #[derive(Parser)]
     struct Arguments {
@@ -246,7 +166,7 @@ mod tests {
         let arguments = ["-c", &format!("echo {help}")].map(String::from).into();
         let program = Program { path: "sh".into(), arguments };
         let mut builder = TopologyBuilder::new(&args, dir.path(), program).unwrap();
-        let build = Build { is_launcher: false, kafka: false, s3: true, has_actions: false };
+        let build = Build { is_launcher: false, s3: true, has_actions: false };
         let ports = builder.choose_quorum_ports().unwrap();
         let storage = builder.replicated(build, ports).unwrap();
         builder.worker(0, &storage, "127.0.0.1:1").unwrap();
@@ -259,7 +179,7 @@ mod tests {
         let Up::Up(args) = Arguments::parse_from(["app", "up", "--replicated"]).up;
         let program = Program { path: "sh".into(), arguments: Vec::new() };
         let mut builder = TopologyBuilder::new(&args, dir.path(), program).unwrap();
-        builder.embedded_replicas([1, 2, 3], new_replica);
+        builder.embedded_replicas([1, 2, 3]);
         let awaited = |run: Purpose| builder.replica_checks.iter().any(|it| run.awaits(it));
         assert_eq!([Purpose::Recover, Purpose::Serve { version: 1 }].map(awaited), [false, true]);
     }

@@ -26,9 +26,7 @@ use crate::address::AttemptError;
 use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
-use crate::{
-    Filler, Log, LogError, Offset, Rank, Record, ReplicaStatus, Roll, Space, Stream, Topics,
-};
+use crate::{Filler, Log, LogError, Offset, Rank, Record, ReplicaStatus, Space, Stream, Topics};
 
 struct Client {
     server: Remote,
@@ -120,10 +118,6 @@ impl Log for Client {
         self.open_reader(stream, from, |from| Action::Read { from })
     }
 
-    fn takes_attachments(&self) -> bool {
-        true
-    }
-
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         let records = self.open_reader(Stream::Control, from, |from| Action::ReadWhole { from });
         records.map_ok(|it| Record { bytes: attachment_of(&it.bytes), ..it }).boxed()
@@ -149,12 +143,12 @@ impl Log for Client {
         self.topics.clone()
     }
 
-    async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
+    async fn roll(&self, stream: Stream) -> Result<Duration, LogError> {
         let request = Request::Use(self.identity, stream, Action::Roll);
         let () =
             ask_within(TUNING.replica.erasure_timeout + TUNING.timeout, &self.server, &request)
                 .await?;
-        Ok(Roll { deleted_after: TUNING.deletion_margin, ..Roll::default() })
+        Ok(TUNING.deletion_margin)
     }
 
     async fn confirm_deletion(&self) -> Result<(), LogError> {

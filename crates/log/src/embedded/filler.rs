@@ -9,7 +9,7 @@ use super::service::Channel;
 use super::wire::{self, Remote, Request};
 use crate::attachment::has_attachment;
 use crate::tuning::TUNING;
-use crate::{Filler, LogError, Message, Offset, Stream};
+use crate::{Filler, LogError, Offset, Stream};
 
 pub(super) struct FillClient {
     pub(super) server: Remote,
@@ -36,14 +36,7 @@ impl Filler for FillClient {
         Ok(())
     }
 
-    async fn topic(
-        &self,
-        topic: &str,
-        _partition: usize,
-        at: Offset,
-        messages: Vec<Message>,
-    ) -> Result<(), LogError> {
-        let records = Vec::from_iter(messages.into_iter().map(|it| it.value));
+    async fn topic(&self, topic: &str, at: Offset, records: Vec<Bytes>) -> Result<(), LogError> {
         self.send(Channel::topic(topic.into())?, at, &records).await
     }
 }

@@ -6,20 +6,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_link::when_port_is_free;
+use epochwright_link::{Links, when_port_is_free};
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::folder::{Folder, Kind};
 use super::lone::Lone;
-use super::replica::Replica;
+use super::replica::{REPLICAS, Replica};
 use super::requests::{Backend, Requests};
-use super::settings::{ServerArgs, Settings};
+use super::settings::{Replication, ServerArgs, Settings};
 use super::stale_copy::StaleCopyAlarm;
 use super::store::Store;
-use crate::LogAddress;
 use crate::tuning::TUNING;
+use crate::{DEFAULT_SHARDS, LogAddress};
 
 /// Serves until the process is killed, which is safe at any moment.
 pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
@@ -57,6 +57,19 @@ impl Server {
     /// Recovers the lone log in `dir`, or creates one with `shards` shards, and then listens.
     pub async fn start(listen: &str, dir: &Path, shards: u16) -> io::Result<Server> {
         Self::open(&Settings::lone(listen, dir, shards), false).await
+    }
+
+    /// Opens replica `number` of a log in `dir`, or creates it, and listens on its own one of the `addresses`.
+    pub async fn start_replica(
+        links: &Links,
+        addresses: &[String; REPLICAS],
+        number: usize,
+        dir: &Path,
+    ) -> io::Result<Server> {
+        let replication = Replication { number, addresses: addresses.clone(), replaces: None };
+        let lone = Settings::lone(&addresses[number], dir, DEFAULT_SHARDS);
+        let settings = Settings { links: links.clone(), replication: Some(replication), ..lone };
+        Self::open(&settings, false).await
     }
 
     async fn open(settings: &Settings, is_damaged: bool) -> io::Result<Server> {

@@ -1,26 +1,16 @@
-//! The Kafka client for metadata queries and trims. It is replaced after a long period of failures.
+//! The Kafka client for metadata queries. It is replaced after a long period of failures.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use rdkafka::TopicPartitionList;
 use rdkafka::admin::AdminClient;
-use rdkafka::bindings::rd_kafka_offsets_for_times;
-use rdkafka::error::RDKafkaErrorCode::OffsetOutOfRange;
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
-use tokio::time::{sleep, timeout_at};
 
-use super::TopicPartition;
 use super::background_drop::BackgroundDrop;
 use super::brokers::{self, Brokers};
 use super::settings::{self, LoggingContext};
-use crate::address::AttemptError;
+use crate::LogError;
 use crate::tuning::TUNING;
-use crate::{LogError, Offset};
 
 pub(super) type Client = BackgroundDrop<AdminClient<LoggingContext>>;
 
@@ -39,91 +29,20 @@ pub(super) fn create(brokers: &Brokers) -> Result<Arc<Client>, String> {
     Ok(Arc::new(BackgroundDrop::new(client.map_err(|error| brokers::explain(&error))?)))
 }
 
-pub(super) async fn cluster_id(client: &Arc<Client>) -> Result<String, AttemptError> {
-    let client = client.clone();
-    let ask = move || client.inner().fetch_cluster_id(TUNING.kafka.request_timeout);
-    let id = tokio::task::spawn_blocking(ask).await.ok().flatten();
-    id.ok_or_else(|| AttemptError::Transient("Kafka does not give its cluster's ID".into()))
-}
-
 impl Admin {
-    /// If `client` is `None`, one is created on first use.
-    pub(super) fn new(brokers: Brokers, client: Option<Arc<Client>>) -> Self {
-        Self { brokers, state: Mutex::new(State { client, failing_since: None }) }
+    /// Fails only if the settings are unusable.
+    pub(super) fn new(brokers: Brokers) -> Result<Self, String> {
+        let state = State { client: Some(create(&brokers)?), failing_since: None };
+        Ok(Self { brokers, state: Mutex::new(state) })
     }
 
-    /// The offsets that a partition holds. This call blocks.
-    pub(super) fn bounds(
-        &self,
-        place: &TopicPartition,
-        wait: Duration,
-    ) -> Result<Range<Offset>, LogError> {
-        let marks = self.client()?.inner().fetch_watermarks(&place.topic, place.partition, wait);
-        self.note(marks).map(|(first, end)| first as Offset..end as Offset)
-    }
-
-    /// How many partitions each topic has, or only the one that is named, if it exists. Blocks.
-    pub(super) fn topics(&self, name: Option<&str>) -> Result<BTreeMap<String, usize>, LogError> {
-        let metadata =
-            self.note(self.client()?.inner().fetch_metadata(name, TUNING.kafka.request_timeout))?;
-        let described = metadata.topics().iter().filter_map(|topic| match topic.error() {
-            None => Some(Ok((topic.name().into(), topic.partitions().len()))),
-            Some(RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART) => None,
-            Some(error) => Some(Err(LogError::unavailable(RDKafkaErrorCode::from(error)))),
-        });
-        described.collect()
-    }
-
-    /// Queries the end offsets of all `places`, with one request to each leader. This call blocks.
-    #[allow(unsafe_code, reason = "the rdkafka crate offers this call only on a consumer")]
-    pub(super) fn probe(&self, places: &[TopicPartition], wait: Duration) -> Result<(), LogError> {
-        let (client, mut ends) = (self.client()?, TopicPartitionList::new());
-        for place in places {
-            ends.add_partition_offset(&place.topic, place.partition, rdkafka::Offset::End)
-                .map_err(LogError::unavailable)?;
-        }
-        let (handle, millis) = (client.inner().native_ptr(), wait.as_millis() as i32);
-        // SAFETY: The client and the list outlive the call, which keeps neither pointer.
-        let code = unsafe { rd_kafka_offsets_for_times(handle, ends.ptr(), millis) };
-        self.note(match RDKafkaErrorCode::from(code) {
-            RDKafkaErrorCode::NoError => ends.elements().iter().try_for_each(|end| end.error()),
-            code => Err(KafkaError::MetadataFetch(code)),
-        })
-    }
-
-    pub(super) async fn trim(&self, place: &TopicPartition, first: Offset) -> Result<(), LogError> {
-        let mut cut = TopicPartitionList::new();
-        let offset = rdkafka::Offset::Offset(first.try_into().map_err(LogError::unavailable)?);
-        cut.add_partition_offset(&place.topic, place.partition, offset)
-            .map_err(LogError::unavailable)?;
-        let cut = &cut;
-        let ask = |client: Arc<Client>| async move {
-            let outcome = client.delete_records(cut, &settings::admin_options()).await?;
-            match outcome.elements().iter().try_for_each(|cut| cut.error()) {
-                Err(error) if error.rdkafka_error_code() != Some(OffsetOutOfRange) => Err(error),
-                answer => Ok(answer),
-            }
-        };
-        self.insist(ask).await?.map_err(LogError::unavailable)
-    }
-
-    /// Repeats a request for a few seconds. Each attempt is given up after one, to notice a frozen broker,
-    /// and a busy one may need longer.
-    pub(super) async fn insist<T, E: ToString, F: Future<Output = Result<T, E>>>(
-        &self,
-        ask: impl Fn(Arc<Client>) -> F,
-    ) -> Result<T, LogError> {
-        let deadline = Instant::now() + TUNING.timeout;
-        loop {
-            let outcome = match timeout_at(deadline.into(), ask(self.client()?)).await {
-                Ok(outcome) => self.note(outcome),
-                Err(late) => self.note(Err(late)),
-            };
-            if outcome.is_ok() || Instant::now() + TUNING.kafka.request_timeout > deadline {
-                return outcome;
-            }
-            sleep(TUNING.kafka.late).await;
-        }
+    /// The names of all topics, in order. This call blocks.
+    pub(super) fn topics(&self) -> Result<Vec<String>, LogError> {
+        let metadata = self.client()?.inner().fetch_metadata(None, TUNING.timeout);
+        let metadata = metadata.map_err(LogError::unavailable)?;
+        let mut names = Vec::from_iter(metadata.topics().iter().map(|it| it.name().to_owned()));
+        names.sort_unstable();
+        Ok(names)
     }
 
     pub(super) fn client(&self) -> Result<Arc<Client>, LogError> {
@@ -138,25 +57,10 @@ impl Admin {
         Ok(Arc::clone(client))
     }
 
-    pub(super) fn note<T>(&self, outcome: Result<T, impl ToString>) -> Result<T, LogError> {
+    /// Records whether a request has succeeded.
+    pub(super) fn note<T, E>(&self, outcome: Result<T, E>) -> Result<T, E> {
         let since = &mut self.state.lock().failing_since;
         *since = outcome.is_err().then(|| since.unwrap_or_else(Instant::now));
-        outcome.map_err(|error| LogError::Unavailable(error.to_string()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-    use std::future::ready;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_request_that_times_out_is_repeated() {
-        let admin = Admin::new(Brokers::new(&[], None).unwrap(), None);
-        admin.client().unwrap();
-        let next = Cell::new(Err("it timed out"));
-        assert_eq!(admin.insist(|_| ready(next.replace(Ok(7)))).await, Ok(7));
+        outcome
     }
 }

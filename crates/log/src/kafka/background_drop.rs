@@ -25,3 +25,22 @@ impl<T: Send> Drop for BackgroundDrop<T> {
         std::thread::spawn(move || drop(client));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    #[test]
+    fn nobody_waits_for_a_client_that_never_closes() {
+        struct Stuck(mpsc::Receiver<()>);
+        impl Drop for Stuck {
+            fn drop(&mut self) {
+                self.0.recv_timeout(Duration::from_secs(60)).ok();
+            }
+        }
+        let (release, released) = mpsc::channel();
+        drop(super::BackgroundDrop::new(Stuck(released)));
+        release.send(()).expect("it is still closing");
+    }
+}

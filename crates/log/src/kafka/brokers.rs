@@ -1,7 +1,7 @@
 //! The brokers' addresses, and the credentials for them.
 //!
 //! TLS and SASL are configured in a file of librdkafka's `name=value` lines, so that no password
-//! appears on a command line. The file may set nothing else, because the log's guarantees depend on
+//! appears on a command line. The file may set nothing else, because the clients' guarantees depend on
 //! the other settings.
 
 use std::path::Path;
@@ -12,13 +12,11 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext};
 
-use super::election::Doubts;
 use crate::tuning::TUNING;
 
 #[derive(Clone)]
 pub(super) struct Brokers {
     config: Arc<ClientConfig>,
-    pub(super) doubts: Doubts,
 }
 
 impl Brokers {
@@ -30,7 +28,7 @@ impl Brokers {
             text.and_then(|text| secure(&mut config, &text))
                 .map_err(|reason| format!("cannot use {}: {reason}", file.display()))?;
         }
-        Ok(Self { config: Arc::new(config), doubts: Doubts::default() })
+        Ok(Self { config: Arc::new(config) })
     }
 
     pub(super) fn config(&self) -> ClientConfig {
@@ -97,12 +95,12 @@ impl ProducerContext for AuthProbe {
 
 #[cfg(test)]
 mod tests {
-    use crate::connect;
+    use crate::KafkaForwarder;
 
-    #[tokio::test]
-    async fn a_bad_file_is_refused_without_being_quoted() {
+    #[test]
+    fn a_bad_file_is_refused_without_being_quoted() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let address = format!("kafka://127.0.0.1:1?security={}", file.path().display());
+        let address = format!("kafka://127.0.0.1:1/a?security={}", file.path().display());
         for (text, advice) in [
             ("security.protocol=ssl\nacks=hush", "line 2"),
             ("# a comment\n\nhush", "line 3"),
@@ -110,7 +108,7 @@ mod tests {
             ("security.protocol=sasl_ssl\nsasl.pasword=hush", "sasl.pasword"),
         ] {
             std::fs::write(&file, text).unwrap();
-            let error = connect(&address.parse().unwrap()).await.err().unwrap().to_string();
+            let error = KafkaForwarder::new(&address.parse().unwrap()).err().unwrap().to_string();
             assert!(error.contains(advice) && !error.contains("hush"), "{error}");
         }
     }

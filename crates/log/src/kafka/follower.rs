@@ -1,11 +1,10 @@
-//! Reads an ordinary topic. It is no part of the log.
+//! Reads an ordinary topic.
 //!
 //! A topic that is deleted and made again uses its offsets again, and a fetched message does not say which of
 //! the two it is from. So the topic's ID is asked for before and after each read, and the messages count only
 //! if it has stayed the same.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
@@ -19,7 +18,7 @@ use super::admin::Admin;
 use super::background_drop::BackgroundDrop;
 use super::brokers::Brokers;
 use super::cursor::{Fetched, KafkaCursor, hash};
-use super::events::requests;
+use super::requests;
 use super::settings::{self, LoggingContext};
 use crate::KafkaAddress;
 
@@ -51,7 +50,7 @@ type Identity = (u64, usize);
 /// Reads all partitions of one topic, without the messages of aborted Kafka transactions.
 pub struct KafkaFollower {
     brokers: Brokers,
-    admin: Arc<Admin>,
+    admin: Admin,
     topic: String,
     cursor: KafkaCursor,
     allows_compaction: bool,
@@ -73,8 +72,7 @@ impl KafkaFollower {
     ) -> anyhow::Result<Self> {
         let KafkaAddress { brokers, topic, security } = address;
         let brokers = Brokers::new(brokers, security.as_deref()).map_err(anyhow::Error::msg)?;
-        let client = super::admin::create(&brokers).map_err(anyhow::Error::msg)?;
-        let admin = Arc::new(Admin::new(brokers.clone(), Some(client)));
+        let admin = Admin::new(brokers.clone()).map_err(anyhow::Error::msg)?;
         Ok(Self {
             brokers,
             admin,

@@ -1,4 +1,4 @@
-//! Publishes to an ordinary topic, of which it asks no setting. It is no part of the log.
+//! Publishes to an ordinary topic, of which it asks no setting.
 
 use std::collections::HashSet;
 use std::time::Duration;

@@ -12,10 +12,7 @@ use crate::MAX_RECORD_BYTES;
 use crate::tuning::TUNING;
 
 /// The largest record, plus Kafka's framing.
-pub(super) const MAX_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + (64 << 10);
-
-/// Kafka's own default for the largest batch, which holds any event.
-pub(super) const MAX_EVENT_BATCH_BYTES: usize = 1_000_000;
+const MAX_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + (64 << 10);
 
 fn millis(duration: Duration) -> String {
     duration.as_millis().to_string()
@@ -51,28 +48,7 @@ pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
     config
         .set("enable.idempotence", "true")
         .set("acks", "all")
-        .set("compression.type", "lz4")
-        // Records that arrive together then share a request, and so its syncs.
-        .set("linger.ms", "0.5")
-        .set("batch.size", MAX_RECORD_BYTES.to_string())
-        // A broker serves a connection's requests one at a time, so a second one would only queue.
-        .set("max.in.flight.requests.per.connection", "1")
-        .set("request.timeout.ms", millis(TUNING.kafka.request_timeout))
-        // The appender gives up on a whole producer instead of on single records.
-        .set("message.timeout.ms", "0")
-        .set("enable.gapless.guarantee", "true")
-        .set("queue.buffering.max.kbytes", (TUNING.max_pending_bytes >> 10).to_string());
-    config
-}
-
-/// It is handed a list of messages one by one, and should send them in one request.
-pub(super) fn event_producer(brokers: &Brokers) -> ClientConfig {
-    let mut config = producer(brokers);
-    config
-        .set("linger.ms", "1")
-        // Any consumer can then read the topic with its default limits.
-        .set("batch.size", MAX_EVENT_BATCH_BYTES.to_string())
-        .set("queue.buffering.max.messages", "0");
+        .set("message.timeout.ms", millis(TUNING.timeout));
     config
 }
 
@@ -106,25 +82,6 @@ pub(super) fn follower(brokers: &Brokers) -> ClientConfig {
         .set("fetch.max.bytes", (2 << 20).to_string())
         // It may not exceed the fetch. A larger message is still delivered.
         .set("message.max.bytes", (2 << 20).to_string());
-    config
-}
-
-/// Events may compress 250 times, and a fetch is limited by its compressed size. A larger batch is still
-/// delivered, and has at most [`MAX_EVENT_BATCH_BYTES`].
-pub(super) fn event_consumer(brokers: &Brokers, partitions: usize) -> ClientConfig {
-    let mut config = consumer(brokers);
-    config
-        .set("max.partition.fetch.bytes", ((64 << 10) / partitions.clamp(1, 4)).to_string())
-        .set("queued.max.messages.kbytes", "512")
-        .set("queued.min.messages", "4000")
-        .set("fetch.queue.backoff.ms", "5");
-    config
-}
-
-/// The broker delays each fetch for the whole wait, unless a megabyte has arrived.
-pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
-    let mut config = consumer(brokers);
-    config.set("fetch.min.bytes", (1 << 20).to_string()).set("fetch.wait.max.ms", "100");
     config
 }
 

@@ -1,8 +1,8 @@
-//! Moves a stopped cluster from one log to another, of any kind.
+//! Moves a stopped cluster into an embedded log, from another or from Kafka.
 //!
 //! The records are [copied](copy) through [`Log`], as bytes. But cuts, checkpoints and cursors name
-//! records by their offsets, and Kafka cannot begin a partition at an offset of our choice. So the new
-//! log counts from 0, and keeps a [note](notes) of where the old one was. Whoever connects to it gets
+//! records by their offsets, and a log begins at 0. So the new
+//! log keeps a [note](notes) of where the old one was. Whoever connects to it gets
 //! it [with the old offsets](moved), identity and partitions, and no other code knows of moves.
 //!
 //! Invariants:
@@ -24,7 +24,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use epochwright_link::Links;
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
@@ -47,25 +46,7 @@ const SEAL: &[u8] = b"`move-log` has ended this log";
 
 const RUNNING: &str = "the old log is still in use; stop all workers, coordinators and gateways, and then \
     `drain` and every other command, but not the logs";
-const NOT_DRAINED: &str = "Kafka cannot hold what this cluster needs to recover from a crash; start \
-    its nodes on the old log, and stop them while `drain` is running";
 const START_OVER: &str = "The old log is intact; move it into a log that was never used";
-
-type KeyOf = fn(event: &[u8]) -> Bytes;
-
-/// The two things that a move must know of what records mean. Only a move to Kafka needs them.
-#[derive(Clone, Copy)]
-pub struct Meanings {
-    /// An event's key for Kafka's own consumers, which a log's readers do not get.
-    pub key_of: KeyOf,
-    /// Whether a cluster with this control log can do without its attachments.
-    pub is_drained: fn(control: &[Record]) -> bool,
-}
-
-impl Meanings {
-    /// For a move that never asks.
-    pub const UNKNOWN: Self = Self { key_of: |_| Bytes::new(), is_drained: |_| false };
-}
 
 /// The log as a node must see it.
 pub(crate) async fn open(log: Arc<dyn Log>) -> Result<Arc<dyn Log>, AttemptError> {
@@ -94,23 +75,22 @@ fn of_applications(mut topics: Vec<String>) -> Vec<String> {
 pub struct Move {
     old: Arc<dyn Log>,
     new: Arc<dyn Log>,
-    meanings: Meanings,
 }
 
 impl Move {
     /// Connects to both logs.
-    pub async fn between(
-        links: &Links,
-        [old, new]: [&LogAddress; 2],
-        meanings: Meanings,
-    ) -> anyhow::Result<Move> {
+    pub async fn between(links: &Links, [old, new]: [&LogAddress; 2]) -> anyhow::Result<Move> {
+        ensure!(
+            matches!(new, LogAddress::Embedded(_)),
+            "Kafka cannot be a cluster's log; move it to an embedded one"
+        );
         let connect = async |address| {
             let log = timeout(PATIENCE, connect_unmoved(links, address)).await;
             anyhow::Ok(log.ok().with_context(|| format!("the log {address} does not answer"))??)
         };
         let (old, new) = tokio::try_join!(connect(old), connect(new))?;
         ensure!(identity(&*old) != identity(&*new), "both addresses are those of one log");
-        Ok(Move { old, new, meanings })
+        Ok(Move { old, new })
     }
 
     /// Moves the cluster, and closes the old log to nodes. Returns false if that was done already.
@@ -166,45 +146,28 @@ impl Move {
         ensure!(survey(&*old).await? == contents, RUNNING);
         let control = contents.streams.get_mut(&Stream::Control).expect("every log has one");
         control.end = patiently(|| end_before_seal(&*old, control.clone())).await?;
-        if old.takes_attachments() && !self.new.takes_attachments() {
-            let mut control = Vec::new();
-            let keep = async |record| {
-                control.push(record);
-                Ok(())
-            };
-            let kept = contents.streams[&Stream::Control].clone();
-            copy::each_record(&*old, (Stream::Control, false), kept, keep).await?;
-            ensure!((self.meanings.is_drained)(&control), NOT_DRAINED);
-        }
 
         let origin = self.begin(&*old, &contents).await?;
         let new = Moved::over(self.new.clone(), origin.clone());
+        let filler = self.new.filler().expect("it is an embedded log");
         try_join_all(contents.streams.iter().map(|(&stream, kept)| {
-            let (old, new) = (&*old, &*self.new);
+            let (old, new) = (&*old, (&*self.new, filler));
             patiently(async move || copy::stream(old, new, stream, kept.clone()).await)
         }))
         .await?;
         for (topic, kept) in &contents.topics {
             tracing::info!(topic, "copying events");
             let copy = async || {
-                let copied = new.topics().confirmed_bounds(topic).await?;
+                let copied = new.topics().bounds(topic).await?;
                 let missing = copied.iter().zip(kept).map(|(it, kept)| it.end..kept.end).collect();
                 let from = old.topics();
-                copy::topic(
-                    (&*from, &*self.new),
-                    (topic, &origin.topics[topic]),
-                    missing,
-                    self.meanings.key_of,
-                )
-                .await
+                copy::topic((&*from, filler), (topic, &origin.topics[topic]), missing).await
             };
             patiently(copy).await.with_context(|| format!("cannot copy the topic `{topic}`"))?;
         }
 
         tracing::info!("comparing the two logs");
-        let hashes = async |log: &dyn Log| {
-            patiently(async || contents.hashes(log, self.new.takes_attachments()).await).await
-        };
+        let hashes = async |log: &dyn Log| patiently(async || contents.hashes(log).await).await;
         let is_same = survey(&*new).await? == contents && {
             let (old, new) = tokio::try_join!(hashes(&*old), hashes(&*new))?;
             old == new
@@ -254,15 +217,15 @@ async fn end_before_seal(log: &dyn Log, records: Range<Offset>) -> Result<Offset
         }
         Ok(())
     };
-    copy::each_record(log, (Stream::Control, false), records, look).await.map(|()| end)
+    copy::each_record(log, Stream::Control, records, look).await.map(|()| end)
 }
 
 fn identity(log: &dyn Log) -> u64 {
     log.topics().identity()
 }
 
-/// Makes as many topics in the `new` log as the partitions need. To publish nothing creates a topic, and
-/// tells how many of its partitions take events.
+/// Makes a topic in the `new` log for each partition. To publish nothing creates a topic, and tells how many
+/// of its partitions take events.
 async fn prepare_topic(
     old: &dyn Topics,
     new: &dyn Topics,
@@ -272,12 +235,15 @@ async fn prepare_topic(
     let incarnation = async |topics: &dyn Topics, name: &str| {
         topics.incarnation(name).await?.ok_or(LogError::unavailable(format!("{name} is missing")))
     };
-    let (mut parts, mut placed) = (Vec::new(), 0);
-    while placed < kept.len() {
-        let name = if placed == 0 { topic.into() } else { format!("_{placed}.{topic}") };
-        let partitions = placed..kept.len().min(placed + new.publish(&name, &[]).await?.len());
-        placed = partitions.end;
-        parts.push(Part { incarnation: incarnation(new, &name).await?, name, partitions });
+    let mut parts = Vec::new();
+    for at in 0..kept.len() {
+        let name = if at == 0 { topic.into() } else { format!("_{at}.{topic}") };
+        new.publish(&name, &[]).await?;
+        parts.push(Part {
+            incarnation: incarnation(new, &name).await?,
+            name,
+            partitions: at..at + 1,
+        });
     }
     Ok(TopicOrigin {
         incarnation: incarnation(old, topic).await?,

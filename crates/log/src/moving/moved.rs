@@ -13,8 +13,8 @@ use futures::{FutureExt, StreamExt};
 use super::Filler;
 use super::notes::{Origin, Part, TopicOrigin};
 use crate::{
-    DEFAULT_RETENTION, Log, LogError, Message, Offset, Rank, Record, ReplicaStatus, Roll, Space,
-    Start, Stream, TopicRecords, Topics,
+    DEFAULT_RETENTION, Log, LogError, Message, Offset, Rank, Record, ReplicaStatus, Space, Start,
+    Stream, TopicRecords, Topics,
 };
 
 pub(super) struct Moved {
@@ -107,28 +107,12 @@ impl Log for Moved {
         self.log.watch_space()
     }
 
-    fn expect_appends(&self, stream: Stream) {
-        self.log.expect_appends(stream);
-    }
-
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         self.follow(stream, from, |from| self.log.read(stream, from))
     }
 
-    fn read_slowly(
-        &self,
-        stream: Stream,
-        from: Offset,
-    ) -> BoxStream<'static, Result<Record, LogError>> {
-        self.follow(stream, from, |from| self.log.read_slowly(stream, from))
-    }
-
     fn has_one_queue(&self) -> bool {
         self.log.has_one_queue()
-    }
-
-    fn takes_attachments(&self) -> bool {
-        self.log.takes_attachments()
     }
 
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
@@ -138,10 +122,6 @@ impl Log for Moved {
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
         let (kept, first) = (self.log.bounds(stream).await?, self.first(stream));
         Ok(kept.start + first..kept.end + first)
-    }
-
-    async fn probe(&self) -> Result<(), LogError> {
-        self.log.probe().await
     }
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
@@ -161,7 +141,7 @@ impl Log for Moved {
         self.topics.clone()
     }
 
-    async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
+    async fn roll(&self, stream: Stream) -> Result<Duration, LogError> {
         self.log.roll(stream).await
     }
 
@@ -171,49 +151,6 @@ impl Log for Moved {
 }
 
 type Batches = BoxStream<'static, Result<TopicRecords, LogError>>;
-
-impl MovedTopics {
-    async fn bounds_by<'a>(
-        &'a self,
-        topic: &'a str,
-        ask: impl Fn(&'a str) -> BoxFuture<'a, Result<Vec<Range<Offset>>, LogError>>,
-    ) -> Result<Vec<Range<Offset>>, LogError> {
-        let Some(origin) = self.origin.topics.get(topic) else { return ask(topic).await };
-        let parts = try_join_all(origin.parts.iter().map(|part| ask(&part.name))).await?;
-        if parts.iter().any(Vec::is_empty) {
-            return Ok(Vec::new());
-        }
-        let shift = |(kept, first): (Range<Offset>, &Offset)| kept.start + first..kept.end + first;
-        Ok(origin.join(parts)?.into_iter().zip(&origin.firsts).map(shift).collect())
-    }
-
-    fn follow(
-        &self,
-        topic: &str,
-        from: &[Offset],
-        read: impl Fn(&str, &[Offset]) -> Batches,
-    ) -> Batches {
-        let Some(origin) = self.origin.topics.get(topic) else { return read(topic, from) };
-        if let Some((&wanted, &first)) = from.iter().zip(&origin.firsts).find(|(at, it)| at < it) {
-            return trimmed(wanted, first);
-        }
-        let parts = origin.split(from).map(|(part, from)| {
-            let (lowest, firsts) = (part.partitions.start, origin.firsts.clone());
-            read(&part.name, &from).map(move |batch| {
-                let mut batch = batch.map_err(|error| shift_error(error, firsts[lowest]))?;
-                for (partition, record) in &mut batch {
-                    *partition += lowest;
-                    record.offset += firsts[*partition];
-                }
-                Ok(batch)
-            })
-        });
-        let until_error = |has_failed: &mut bool, batch: Result<_, _>| {
-            ready((!std::mem::replace(has_failed, batch.is_err())).then_some(batch))
-        };
-        stream::select_all(parts).scan(false, until_error).boxed()
-    }
-}
 
 impl TopicOrigin {
     /// Deals one offset for each partition out to the parts, as those count them.
@@ -236,7 +173,7 @@ impl TopicOrigin {
     }
 
     /// Publishes each message in the partition that is its group. Returns the ends of all partitions.
-    pub(super) async fn publish(
+    async fn publish(
         &self,
         topics: &dyn Topics,
         messages: impl Iterator<Item = Message> + Clone,
@@ -296,19 +233,40 @@ impl Topics for MovedTopics {
     }
 
     async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
-        self.bounds_by(topic, |name| self.topics.bounds(name)).await
-    }
-
-    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
-        self.bounds_by(topic, |name| self.topics.confirmed_bounds(name)).await
+        let Some(origin) = self.origin.topics.get(topic) else {
+            return self.topics.bounds(topic).await;
+        };
+        let parts =
+            try_join_all(origin.parts.iter().map(|part| self.topics.bounds(&part.name))).await?;
+        if parts.iter().any(Vec::is_empty) {
+            return Ok(Vec::new());
+        }
+        let shift = |(kept, first): (Range<Offset>, &Offset)| kept.start + first..kept.end + first;
+        Ok(origin.join(parts)?.into_iter().zip(&origin.firsts).map(shift).collect())
     }
 
     fn read(&self, topic: &str, from: &[Offset]) -> Batches {
-        self.follow(topic, from, |name, from| self.topics.read(name, from))
-    }
-
-    fn peek(&self, topic: &str, from: &[Offset]) -> Batches {
-        self.follow(topic, from, |name, from| self.topics.peek(name, from))
+        let Some(origin) = self.origin.topics.get(topic) else {
+            return self.topics.read(topic, from);
+        };
+        if let Some((&wanted, &first)) = from.iter().zip(&origin.firsts).find(|(at, it)| at < it) {
+            return trimmed(wanted, first);
+        }
+        let parts = origin.split(from).map(|(part, from)| {
+            let (lowest, firsts) = (part.partitions.start, origin.firsts.clone());
+            self.topics.read(&part.name, &from).map(move |batch| {
+                let mut batch = batch.map_err(|error| shift_error(error, firsts[lowest]))?;
+                for (partition, record) in &mut batch {
+                    *partition += lowest;
+                    record.offset += firsts[*partition];
+                }
+                Ok(batch)
+            })
+        });
+        let until_error = |has_failed: &mut bool, batch: Result<_, _>| {
+            ready((!std::mem::replace(has_failed, batch.is_err())).then_some(batch))
+        };
+        stream::select_all(parts).scan(false, until_error).boxed()
     }
 
     async fn first_starts(
@@ -331,10 +289,6 @@ impl Topics for MovedTopics {
         };
         let parts = origin.parts.iter().map(|part| self.topics.accept_gaps(&part.name));
         Ok(try_join_all(parts).await?.into_iter().sum())
-    }
-
-    fn set_time(&self, now: Duration) {
-        self.topics.set_time(now);
     }
 
     /// A move shortens no retention by itself: the old one holds while the new log has the default.

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -73,10 +72,10 @@ impl Notes {
         if !topics.names().await?.iter().any(|name| name == TOPIC) {
             return Ok(notes);
         }
-        let bounds = topics.confirmed_bounds(TOPIC).await?;
+        let bounds = topics.bounds(TOPIC).await?;
         let mut unread = bounds.first().map_or(0, |kept| kept.end);
         let read = async {
-            let mut batches = topics.peek(TOPIC, &[0]);
+            let mut batches = topics.read(TOPIC, &[0]);
             while unread > 0 {
                 let batch = batches.try_next().await?;
                 for (_, record) in batch.ok_or(LogError::unavailable("a reader has ended"))? {
@@ -107,7 +106,7 @@ impl Notes {
 impl Note {
     pub(super) async fn write(&self, log: &dyn Log) -> Result<(), LogError> {
         let value = postcard::to_stdvec(self).expect("a note has no type that can fail").into();
-        let message = Message { group: 0, key: Bytes::new(), value };
+        let message = Message { group: 0, value };
         log.topics().publish(TOPIC, &[message]).await.map(drop)
     }
 }

@@ -20,16 +20,13 @@ pub(crate) async fn check(address: &LogAddress) {
         assert_eq!(client.bounds(Stream::Control).await, Ok(0..0));
     }
     appends_keep_the_order_of_their_calls(log, other, Stream::Control).await;
-    if log.takes_attachments() {
-        attachments_go_only_to_those_who_ask(log).await;
-    }
+    attachments_go_only_to_those_who_ask(log).await;
     two_writers_share_one_order(log, other, Stream::Shard(0)).await;
     an_append_does_not_need_its_future(log, Stream::Shard(1)).await;
     records_of_every_size_come_back(log, Stream::Shard(2)).await;
     a_reader_beyond_the_end_waits(log, Stream::Shard(3)).await;
     a_trim_is_exact(log, other, Stream::Shard(4)).await;
     a_reader_that_is_not_polled_is_overtaken_by_a_trim(log, Stream::Shard(5)).await;
-    a_slow_reader_gets_every_record(log, Stream::Shard(6)).await;
     assert_eq!(log.bounds(Stream::Shard(7)).await, Ok(0..0), "streams are separate");
     crate::topics::check(address).await;
 }
@@ -111,16 +108,6 @@ async fn records_of_every_size_come_back(log: &dyn Log, stream: Stream) {
     assert!(read(log, stream, 0, sent.len()).await.iter().map(|record| &record.bytes).eq(&sent));
 }
 
-async fn a_slow_reader_gets_every_record(log: &dyn Log, stream: Stream) {
-    log.append(stream, numbered(0)).await.unwrap();
-    let mut records = log.read_slowly(stream, 1);
-    for offset in 1..4 {
-        log.append(stream, numbered(offset)).await.unwrap();
-        let record = timeout(Duration::from_secs(60), records.next()).await.unwrap();
-        assert_eq!(record, Some(Ok(Record { offset, bytes: numbered(offset) })));
-    }
-}
-
 async fn a_reader_beyond_the_end_waits(log: &dyn Log, stream: Stream) {
     let mut reader = log.read(stream, 5);
     for n in 0..6 {
@@ -145,26 +132,20 @@ async fn a_trim_is_exact(log: &dyn Log, other: &dyn Log, stream: Stream) {
     assert_eq!(log.append(stream, numbered(10)).await, Ok(10));
 }
 
-/// `folder` holds one replica. Disk space is freed one whole segment at a time.
-pub(crate) async fn a_trim_frees_disk(address: &LogAddress, folder: &Path) {
-    a_trim_frees_disk_despite(0, address, folder).await;
-}
-
-/// For a log whose timeouts are so short that a busy machine causes elections, and so that many failures.
-pub(crate) async fn a_trim_frees_disk_despite(failures: u32, address: &LogAddress, folder: &Path) {
-    let mut failures = 0..failures;
-    let mut has_failed = |outcome: Result<(), LogError>| match outcome {
-        Err(LogError::Unavailable(_)) if failures.next().is_some() => true,
-        outcome => outcome.map(|()| false).unwrap(),
-    };
+/// Disk space is freed one whole segment at a time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trim_gives_disk_space_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = dir.path();
+    let server = epochwright_log::embedded::Server::start("127.0.0.1:0", folder, 1).await.unwrap();
     // Random, since a log may compress.
     let megabyte = Bytes::from_iter(std::iter::repeat_with(rand::random::<u8>).take(1 << 20));
-    let log = connect(address).await.unwrap();
+    let log = connect(&server.address()).await.unwrap();
     for _ in 0..140 {
-        while has_failed(log.append(Stream::Shard(0), megabyte.clone()).await.map(drop)) {}
+        log.append(Stream::Shard(0), megabyte.clone()).await.unwrap();
     }
     let full = disk_bytes(folder);
-    while has_failed(log.trim(Stream::Shard(0), 139).await) {}
+    log.trim(Stream::Shard(0), 139).await.unwrap();
     let freed = async {
         while disk_bytes(folder) + (100 << 20) > full {
             tokio::time::sleep(Duration::from_millis(100)).await;

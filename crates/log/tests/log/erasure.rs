@@ -35,23 +35,6 @@ async fn a_worker_that_has_missed_trimmed_control_records_publishes_nothing() {
     }
 }
 
-/// A known issue: see journal/bugs/W59.md.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-#[should_panic(expected = "the late event was stored")]
-async fn kafka_refuses_a_worker_that_has_missed_trimmed_control_records() {
-    let cluster = crate::kafka_cluster::KafkaCluster::start_steady().await;
-    let log = connect(&cluster.address("test")).await.unwrap();
-    let publishes =
-        async |read| log.topics().publish_fenced("a", &[message(0, 1)], read).await.is_ok();
-    eventually("a cut", async || log.append(Stream::Control, numbered(0)).await.is_ok()).await;
-    eventually("a trim", async || log.trim(Stream::Control, 1).await.is_ok()).await;
-    for _ in 0..3 {
-        eventually("an event", async || publishes(1).await).await;
-        assert!(!publishes(0).await, "the late event was stored");
-    }
-}
-
 #[tokio::test]
 async fn a_deletion_is_not_confirmed_while_a_replica_is_away() {
     let mut replicas = Replicas::start().await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochwright_link::Links;
 use epochwright_log::embedded::Server;
-use epochwright_log::{Log, LogAddress, LogError, Meanings, Move, Record, Stream, attach, connect};
+use epochwright_log::{Log, LogAddress, LogError, Move, Record, Stream, attach, connect};
 use futures::{StreamExt, TryStreamExt};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tempfile::TempDir;
@@ -16,7 +16,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::bad_machine::eventually;
 use crate::conformance::{noise, read};
-use crate::kafka_cluster::KafkaCluster;
 use crate::replicas::Replicas;
 use crate::topics::{message, publish, read_all};
 
@@ -28,7 +27,7 @@ async fn lone(shards: u16) -> (Server, TempDir) {
 }
 
 async fn move_log(old: &LogAddress, new: &LogAddress) -> anyhow::Result<bool> {
-    Move::between(&Links::default(), [old, new], Meanings::UNKNOWN).await?.run().await
+    Move::between(&Links::default(), [old, new]).await?.run().await
 }
 
 async fn refusal(old: &LogAddress, new: &LogAddress) -> String {
@@ -48,9 +47,7 @@ async fn use_log(log: &dyn Log, count: u32) {
         assert_eq!(offsets, Vec::from_iter(end..end + u64::from(count)));
         log.trim(stream, end + 7).await.unwrap();
     }
-    if log.takes_attachments() {
-        log.append(Stream::Control, attach("a cut".into(), &["outputs".into()])).await.unwrap();
-    }
+    log.append(Stream::Control, attach("a cut".into(), &["outputs".into()])).await.unwrap();
     let topics = &*log.topics();
     let ends = publish(topics, "a.b", &Vec::from_iter((0..20).map(|n| message(n, 1)))).await;
     publish(topics, "a.b", &Vec::from_iter((20..count).map(|n| message(n, 30)))).await;
@@ -72,7 +69,7 @@ async fn everything(log: &Arc<dyn Log>) -> impl PartialEq + use<> {
     streams.push((control, attachments.try_collect().await.unwrap()));
     let topic = (
         topics.incarnation("a.b").await.unwrap(),
-        topics.confirmed_bounds("a.b").await.unwrap(),
+        topics.bounds("a.b").await.unwrap(),
         topics.retention("a.b").await.unwrap(),
         read_all(&*topics, "a.b").await,
     );
@@ -80,7 +77,7 @@ async fn everything(log: &Arc<dyn Log>) -> impl PartialEq + use<> {
 }
 
 /// Uses each log, and moves on to the next.
-pub(crate) async fn check_chain(addresses: &[LogAddress]) {
+async fn check_chain(addresses: &[LogAddress]) {
     for [old, new] in addresses.array_windows() {
         let log = connect(old).await.unwrap();
         use_log(&*log, 500).await;
@@ -143,6 +140,8 @@ async fn a_move_that_could_lose_anything_is_refused() {
     for (refusal, cause) in refusals.iter().zip(["been used", "2 shards", "one log", "is empty"]) {
         assert!(refusal.contains(cause), "{refusal}");
     }
+    let kafka = "kafka://127.0.0.1:1".parse().unwrap();
+    assert!(refusal(old, &kafka).await.contains("Kafka cannot be"));
     let run_on = async {
         while log.append(Stream::Control, "cut".into()).await.is_ok() {
             sleep(Duration::from_millis(200)).await;
@@ -213,12 +212,12 @@ async fn two_moves_at_once_into_one_log_copy_each_record_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-async fn neither_a_second_move_nor_a_failed_broker_misplaces_a_record_in_kafka() {
-    let cluster = KafkaCluster::start_steady().await;
-    check_two_at_once(&cluster.address("old"), &cluster.address("new")).await;
+async fn neither_a_second_move_nor_a_failed_replica_misplaces_a_record() {
+    let ((old, _old), new) = (lone(8).await, Replicas::start().await);
+    check_two_at_once(&old.address(), &new.address()).await;
 
-    let log = connect(&cluster.address("test")).await.unwrap();
+    let mut replicas = Replicas::start().await;
+    let log = replicas.client().await;
     let fills = async |offsets: Range<u64>| {
         let records = offsets.clone().map(|it| it.to_string().into()).collect();
         log.filler().unwrap().stream(Stream::Control, offsets.start, records).await.is_ok()
@@ -226,7 +225,8 @@ async fn neither_a_second_move_nor_a_failed_broker_misplaces_a_record_in_kafka()
     for first in (0..20).step_by(2) {
         eventually("a batch", async || fills(first..first + 2).await).await;
     }
-    cluster.kill(&[cluster.await_health().await]);
+    let [leader, ..] = replicas.await_health().await;
+    replicas.kill(leader).await;
     eventually("a new leader", async || fills(20..22).await).await;
     for misplaced in [0..2, 18..20, 21..23, 24..26] {
         fills(misplaced).await;
@@ -247,20 +247,4 @@ async fn two_moves_at_once_into_two_logs_open_only_one() {
     assert!(connect(winner).await.is_ok() && is_closed(loser).await);
     assert!(refusal(old, loser).await.contains("another log"));
     assert!(!move_log(old, winner).await.unwrap());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-async fn the_gaps_in_every_partition_of_a_moved_topic_can_be_given_up() {
-    let (cluster, (server, dir)) = (KafkaCluster::start_steady().await, lone(8).await);
-    let old = cluster.address("old");
-    use_log(&*connect(&old).await.unwrap(), 50).await;
-    assert!(move_log(&old, &server.address()).await.unwrap());
-    let segment = dir.path().join("topics/_1.a.b/00000000000000000000.segment");
-    let older = std::fs::read(&segment).unwrap();
-    publish(&*connect(&server.address()).await.unwrap().topics(), "a.b", &[message(51, 1)]).await;
-    server.stop().await;
-    std::fs::write(segment, older).unwrap();
-    let server = Server::start("127.0.0.1:0", dir.path(), 8).await.unwrap();
-    assert_eq!(connect(&server.address()).await.unwrap().topics().accept_gaps("a.b").await, Ok(1));
 }

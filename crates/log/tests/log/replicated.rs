@@ -272,12 +272,11 @@ async fn trimmed_bytes_leave_every_replica_even_one_that_was_away() {
     eventually("the secret", async || !is_erased(&replicas, away)).await;
     replicas.kill(away).await;
 
-    let roll = log.roll(Stream::Shard(0)).await.unwrap();
+    log.roll(Stream::Shard(0)).await.unwrap();
     let kept = append(&replicas, Stream::Shard(0), numbered(1)).await;
     log.trim(Stream::Shard(0), offset + 1).await.unwrap();
     log.topics().trim("a", &[end - 1]).await.unwrap();
     log.topics().await_erasure("a").await.unwrap();
-    assert_eq!(roll.append_after, Duration::ZERO);
     assert!(is_erased(&replicas, leader) && is_erased(&replicas, present));
 
     replicas.run(away);

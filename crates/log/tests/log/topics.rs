@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) fn message(number: u32, bytes: usize) -> Message {
     let value = format!("{}{number}", "0".repeat(bytes)).into();
-    Message { group: number % 5, key: format!("entity/{}", number % 5).into(), value }
+    Message { group: number % 5, value }
 }
 
 /// A topic's first append may fail while the topic is being created.
@@ -50,7 +50,6 @@ pub(crate) async fn check(address: &LogAddress) {
     assert_eq!(topics.identity(), other.identity());
     assert_eq!((topics.bounds("a.b").await, topics.names().await), (Ok(vec![]), Ok(vec![])));
     assert_eq!(topics.incarnation("a.b").await, Ok(None));
-    assert_eq!(topics.confirmed_bounds("a.b").await, Ok(vec![]));
 
     publish(topics, "a.b", &Vec::from_iter((0..3000).map(|n| message(n, 1)))).await;
     let large = Vec::from_iter((3000..3005).map(|n| message(n, 60_000)));
@@ -58,7 +57,6 @@ pub(crate) async fn check(address: &LogAddress) {
     publish(topics, "B", &[message(7, 1)]).await;
     let bounds = topics.bounds("a.b").await.unwrap();
     assert_eq!(bounds, Vec::from_iter(ends.iter().map(|end| 0..*end)));
-    assert_eq!(topics.confirmed_bounds("a.b").await, Ok(bounds));
     let expected = (0..5).map(|group| (group, Vec::from_iter((group..3005).step_by(5))));
     assert_eq!(read_all(other, "a.b").await, expected.collect());
     let incarnation = topics.incarnation("a.b").await.unwrap();

@@ -27,7 +27,7 @@ impl FakeWorker {
         let log = Arc::clone(log);
         health.watch(Service::Log, move || {
             let log = Arc::clone(&log);
-            async move { log.probe().await.is_ok() }
+            async move { log.bounds(epochwright_log::Stream::Control).await.is_ok() }
         });
         health.watch(Service::Store, || async { true });
         let (mut accepting, answerer) = (JoinSet::new(), health.clone());

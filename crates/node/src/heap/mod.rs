@@ -261,8 +261,7 @@ fn give_back() {
     unsafe { mi_collect(true) };
 }
 
-/// Returns the free memory of the C library's allocator, which the Kafka client uses for fetched
-/// records.
+/// Returns the free memory of the C library's allocator, which libraries in C use.
 fn give_back_c_heap() {
     #[cfg(target_env = "gnu")]
     // SAFETY: Any thread may call it at any time.

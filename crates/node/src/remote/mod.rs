@@ -399,7 +399,7 @@ mod tests {
     use bytes::Bytes;
     use epochwright_cluster::{RestorePoint, View};
     use epochwright_engine::{Placement, Secret};
-    use epochwright_log::{Offset, Record, Roll, Stream, Topics};
+    use epochwright_log::{Offset, Record, Stream, Topics};
     use futures::future::BoxFuture;
     use futures::stream::BoxStream;
     use futures::{FutureExt, StreamExt};
@@ -435,7 +435,7 @@ mod tests {
             unreachable!()
         }
 
-        async fn roll(&self, _: Stream) -> Result<Roll, LogError> {
+        async fn roll(&self, _: Stream) -> Result<std::time::Duration, LogError> {
             unreachable!()
         }
     }

@@ -75,7 +75,7 @@ async fn visit(topic: Topic<'_>, progress: &mut Progress) -> Result<Duration, Lo
     if accepted.loss.is_some() {
         tracing::error!("{}", Loss::advice(topic.name));
     }
-    // A Kafka broker that restarts may show trimmed records again.
+    // A move out of Kafka may have copied records that a broker showed again after their trim.
     let shows_dropped = bounds.iter().enumerate().any(|(at, kept)| kept.start < accepted.start(at));
     let is_due = shows_dropped || accepted.has_dropped() && progress.trimmed != accepted.starts;
     if is_due && accepted.loss != Some(Loss::Replaced) {

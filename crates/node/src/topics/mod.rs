@@ -44,7 +44,7 @@ impl Topic<'_> {
     async fn survey(self) -> Result<Survey, LogError> {
         let (control, topics) = (self.control.borrow().clone(), self.log.topics());
         let incarnation = topics.incarnation(self.name).await?;
-        let bounds = topics.confirmed_bounds(self.name).await?;
+        let bounds = topics.bounds(self.name).await?;
         if incarnation.is_none() != bounds.is_empty() {
             return Err(LogError::Unavailable("the topic is being created or deleted".into()));
         }

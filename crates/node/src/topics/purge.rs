@@ -84,7 +84,7 @@ impl Topic<'_> {
         };
         let covers_all = epoch.is_some();
         let epoch = epoch.or(self.control.borrow().last_cut().map(published)).unwrap_or(0);
-        let bounds = self.log.topics().confirmed_bounds(self.name).await?;
+        let bounds = self.log.topics().bounds(self.name).await?;
         Ok(Fence { epoch, ends: bounds.iter().map(|kept| kept.end).collect(), covers_all })
     }
 

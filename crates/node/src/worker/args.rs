@@ -37,7 +37,7 @@ pub(crate) struct WorkerArgs {
     /// then waits for the store
     #[arg(long, env = "EPOCHWRIGHT_NO_STANDBYS", value_parser = BoolishValueParser::new())]
     no_standbys: bool,
-    /// embedded://HOST:PORT,... or kafka://HOST:PORT,...[/PREFIX]
+    /// The log: embedded://HOST:PORT,...
     #[arg(long)]
     pub(super) log: LogAddress,
     /// An absolute folder, or s3://BUCKET[/PREFIX][?endpoint=URL]

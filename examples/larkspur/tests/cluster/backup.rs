@@ -117,12 +117,6 @@ fn a_backup_in_a_bucket_is_restored_into_replicas_and_ceph() {
     restore_after_faults(&["--replicated"], 2);
 }
 
-#[test]
-#[ignore = "slow: runs Kafka and Ceph twice"]
-fn a_backup_in_a_bucket_is_restored_into_kafka_and_ceph() {
-    restore_after_faults(&["--replicated", "--on-kafka"], 2);
-}
-
 struct Follower(Child);
 
 impl Drop for Follower {
@@ -268,7 +262,7 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
     let into = |store| ["restore", "--from", &to, "--log", log, "--store", store];
     assert_refused(&into(&empty_store), "never used");
     original.kill_everything().unwrap();
-    // The new log gets the old one's identity, as new Kafka topics with the old names do.
+    // The new log gets the old one's identity.
     let identity = dir.path().join("log-0/identity");
     let old_identity = fs::read(&identity).unwrap();
     original.wipe("log-0").unwrap();

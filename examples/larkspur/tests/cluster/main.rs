@@ -8,7 +8,6 @@ mod clients;
 mod export;
 mod holds;
 mod import;
-mod leave_kafka;
 mod memory;
 mod nginx;
 mod overlap;
@@ -35,7 +34,7 @@ use tempfile::TempDir;
 static LARKSPUR: LazyLock<&str> =
     LazyLock::new(|| std::env::var("LARKSPUR_PROGRAM").map_or(TOOLS, |program| program.leak()));
 
-/// The program that has `chaos`, `demo`, `kafka` and `ceph`, whichever version is tested.
+/// The program that has `chaos`, `demo` and `ceph`, whichever version is tested.
 const TOOLS: &str = env!("CARGO_BIN_EXE_larkspur");
 
 /// A cluster in a fresh folder. If the results are bound in this order, the cluster is dropped

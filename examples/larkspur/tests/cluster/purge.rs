@@ -1,8 +1,8 @@
 //! After `purge`, nothing that was deleted is stored anywhere.
 //!
 //! Each secret is a random text. The test decodes every object in the store, and searches every byte of
-//! every other file of the cluster, its nodes' own output included. Kafka compresses with LZ4, which leaves a
-//! random text as it is. Input and outputs may be compressed with zstd, so the test expands each such frame.
+//! every other file of the cluster, its nodes' own output included.
+//! Input and outputs may be compressed with zstd, so the test expands each such frame.
 //! Only Ceph's raw devices are left out, since they keep freed blocks.
 
 use std::collections::BTreeSet;
@@ -148,7 +148,7 @@ fn purge_leaves_no_trace(options: &[&str]) {
     let manifest = cluster.manifest().clone();
     let folders =
         |role| Vec::from_iter(manifest.with_role(role).filter_map(|it| it.data_dir.as_deref()));
-    // Kafka may have dropped the first calls by now. A repeat of an ID reaches the log, and has no effect.
+    // The log may have dropped the first calls by now. A repeat of an ID reaches the log, and has no effect.
     eventually("the secrets to be in each log", || {
         client.call("n0", "wallet/n0/set_profile", &json!({"profile": all.concat()}).to_string());
         let has_all = |log: &&Path| in_files(log, &[], &all).len() == all.len();
@@ -156,7 +156,7 @@ fn purge_leaves_no_trace(options: &[&str]) {
     });
     assert_eq!(in_store(&cluster, &doomed[..4]).len(), 4);
 
-    // This output is too large for its cut, so it is attached to it, or on Kafka goes to a shard.
+    // This output is too large for its cut, so it is attached to it.
     let in_output = secret();
     let profile = format!("{in_output}{}", secret().repeat(4000));
     set_profile("written", &profile);
@@ -189,12 +189,6 @@ fn purge_leaves_no_trace(options: &[&str]) {
 #[test]
 fn a_purge_leaves_no_trace_in_the_embedded_log_or_a_folder() {
     purge_leaves_no_trace(&["--workers", "3", "--partitions", "8"]);
-}
-
-#[test]
-#[ignore = "slow: Kafka and Ceph, and Kafka closes a segment only after half a minute"]
-fn a_purge_leaves_no_trace_in_kafka_or_ceph() {
-    purge_leaves_no_trace(&["--workers", "3", "--partitions", "8", "--replicated", "--on-kafka"]);
 }
 
 #[test]
@@ -268,11 +262,10 @@ fn a_purge_drops_events_only_up_to_a_cursor() {
     drop_events_and_restart(&["--workers", "2"]);
 }
 
-/// Those brokers forget their trims when they start.
 #[test]
-#[ignore = "slow: Kafka and Ceph, and Kafka closes a segment only after half a minute"]
-fn dropped_events_stay_dropped_after_a_restart_of_all_brokers() {
-    drop_events_and_restart(&["--workers", "1", "--partitions", "1", "--replicated", "--on-kafka"]);
+#[ignore = "slow: runs Ceph"]
+fn dropped_events_stay_dropped_after_a_restart_of_all_replicas() {
+    drop_events_and_restart(&["--workers", "1", "--partitions", "1", "--replicated"]);
 }
 
 fn drop_events_and_restart(options: &[&str]) {
@@ -320,13 +313,9 @@ fn drop_events_and_restart(options: &[&str]) {
     assert!(!purge(format!("tickets={place}.{mark}")) && !purge(format!("tickets={place}0")));
     assert_eq!(first_copies(events(&client, "")), before);
 
-    // On Kafka the dropped events share a segment with the last one.
-    let is_erased = purge(format!("tickets={}", cursor(1)));
-    assert_eq!(is_erased, !options.contains(&"--on-kafka"));
-    if is_erased {
-        let fans = fans.each_ref().map(String::as_str);
-        assert_eq!(in_files(&dir.path().join("log-0"), &[], &fans), [fans[2]].into());
-    }
+    assert!(purge(format!("tickets={}", cursor(1))));
+    let fans = fans.each_ref().map(String::as_str);
+    assert_eq!(in_files(&dir.path().join("log-0"), &[], &fans), [fans[2]].into());
     let kept = events(&client, "");
     assert_eq!(first_copies(kept.clone()), before[2..]);
     cluster.kill_everything().unwrap();

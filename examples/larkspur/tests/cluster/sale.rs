@@ -142,22 +142,20 @@ fn on_replicas_and_ceph_and_then_through_a_crash_of_everything() {
 }
 
 #[test]
-#[ignore = "slow: runs Kafka and Ceph"]
-fn on_kafka_through_a_killed_sidecar_a_lost_disk_and_a_crash_of_everything() {
-    let (_dir, mut cluster) =
-        start(&["--replicated", "--on-kafka", "--workers", "2", "--no-restart"]);
-    let kill = |cluster: &mut Cluster| cluster.kill_sidecar("log-1").unwrap();
+#[ignore = "slow: runs Ceph"]
+fn on_replicas_and_ceph_through_a_killed_sidecar_a_lost_disk_and_a_crash_of_everything() {
+    let (_dir, mut cluster) = start(&["--replicated", "--workers", "2", "--no-restart"]);
+    let kill = |cluster: &mut Cluster| cluster.kill_sidecar("store-1").unwrap();
     sell(&mut cluster, kill, |cluster| {
         let deadline = Instant::now() + Duration::from_secs(30);
-        while cluster.pid("log-1").is_ok() {
+        while cluster.pid("store-1").is_ok() {
             assert!(Instant::now() < deadline, "the daemon outlived its sidecar");
             std::thread::sleep(Duration::from_millis(20));
         }
-        cluster.revive("log-1").unwrap();
+        cluster.revive("store-1").unwrap();
     });
-    cluster.pid("log-1").unwrap();
+    cluster.pid("store-1").unwrap();
 
-    // On Kafka a recovery finds the outputs in the shards, which the embedded log seldom uses for them.
     cluster.kill("log-0").unwrap();
     cluster.wipe("log-0").unwrap();
     cluster.revive("log-0").unwrap();

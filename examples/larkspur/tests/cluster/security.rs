@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -20,7 +20,7 @@ use crate::client::assert_in_status;
 use crate::{LARKSPUR, TOOLS, start};
 
 fn run(words: &str) -> Output {
-    let is_launcher = words.starts_with("kafka ") || words.starts_with("ceph ");
+    let is_launcher = words.starts_with("ceph ");
     let mut command = Command::new(if is_launcher { TOOLS } else { *LARKSPUR });
     command.args(words.split(' ')).env_remove("EPOCHWRIGHT_INSECURE").output().unwrap()
 }
@@ -60,7 +60,6 @@ fn no_node_listens_beyond_loopback_by_accident() {
         format!("gateway --listen 0.0.0.0:0 {log}"),
         format!("{worker} --listen 0.0.0.0:0 --advertise w:1"),
         format!("{worker} --listen 127.0.0.1:0 --metrics-listen 0.0.0.0:0"),
-        format!("kafka --node-id 0 --peers 0.0.0.0:2,0.0.0.0:4,0.0.0.0:6 --dir {dir}"),
         format!("ceph mon --listen 0.0.0.0:2 --monitors 0.0.0.0:2 --dir {dir}"),
     ] {
         fails_with(&node, "--insecure");
@@ -193,40 +192,6 @@ fn with_credentials_the_bundled_store_shuts_strangers_out() {
         &cluster,
         &fs::read_to_string(format!("{dir}/secrets/store.key")).unwrap()[32..],
     );
-}
-
-#[test]
-#[ignore = "slow: runs Kafka and Ceph"]
-fn with_credentials_the_bundled_kafka_shuts_strangers_out_and_can_be_left() {
-    let keys = tempfile::tempdir().unwrap();
-    let folder = keys.path().to_str().unwrap();
-    assert!(succeeds(&format!("credentials --dir {folder}")));
-    let options = ["--workers", "1", "--gateways", "1", "--replicated", "--credentials", folder];
-    let (_dir, mut cluster) = start(&[&options[..], &["--on-kafka"]].concat());
-    let on = format!("--dir {} --token-file {folder}/call.token", cluster.dir().display());
-    assert!(succeeds(&format!("call wallet ada deposit amount=1001 {on}")));
-
-    // A broker's topics, a controller's cluster, and the sidecar's files.
-    let questions: [&[u8]; 3] = [
-        b"\0\0\0\x0e\0\x03\0\x01\0\0\0\x01\0\0\xff\xff\xff\xff",
-        b"\0\0\0\x0e\0\x3c\0\x01\0\0\0\x01\0\0\0\0\x02\0",
-        b"\"DiskInventory\"\n\"DiskInventory\"\n",
-    ];
-    for peer in cluster.manifest().process("log-0").unwrap().option("--peers").unwrap().split(',') {
-        let first: SocketAddr = peer.parse().unwrap();
-        let answers = Vec::from_iter((first.port()..).zip(questions).map(|(port, question)| {
-            let mut link = TcpStream::connect((first.ip(), port)).unwrap();
-            link.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-            link.write_all(question).and_then(|()| link.read_exact(&mut [0])).is_ok()
-        }));
-        assert_eq!(answers, [false; 3], "{peer} has answered a stranger");
-    }
-
-    cluster.stop().unwrap();
-    cluster.start_again(&options).unwrap();
-    assert!(cluster.manifest().with_role(Role::Log).all(|it| it.option("--replicas").is_ok()));
-    let wallet = String::from_utf8(run(&format!("call wallet ada get {on}")).stdout).unwrap();
-    assert!(wallet.contains("1001"), "{wallet}");
 }
 
 #[test]

@@ -365,7 +365,7 @@ async fn an_older_copy_of_a_topic_is_noticed_although_it_grows_again_before_anyb
     // The workers keep running, so their next look at the topic is a minute away.
     cluster.kill("log-0")?;
     fs::remove_dir_all(dir.path().join("log-0/topics/charges"))?;
-    // The embedded log would notice it by this note. Kafka has none.
+    // The log would notice it by this note, which a disk can lose too.
     fs::remove_dir_all(dir.path().join("log-0/topic-ends"))?;
     copy("older", "log-0/topics/charges");
     cluster.revive("log-0")?;

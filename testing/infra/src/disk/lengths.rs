@@ -1,8 +1,7 @@
 //! A running note of how long each of a daemon's logs is, which shows if one has since lost its end.
 //!
 //! A peer that was in sync shows that too. But if the only other copy of the newest records is away, a
-//! disk that has lost them looks like one that never had them. Kafka's own high watermarks are up to
-//! 5 s old, and a Ceph monitor has none.
+//! disk that has lost them looks like one that never had them.
 //!
 //! The note is in [`memory`]. A disk needs both peers if its note is gone or unreadable, or if its node
 //! was killed just after a truncation.
@@ -13,7 +12,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use tracing::warn;
 
@@ -26,10 +25,6 @@ const INTERVAL: Duration = Duration::from_millis(10);
 /// With many logs, the pause after a pass is this many times as long as the pass, up to a limit.
 const IDLE_FACTOR: u32 = 20;
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
-
-/// A log that was cut keeps its old length until the `data` folder changes this much later. Kafka changes
-/// it every 5 s, to note its high watermarks. A frozen broker does not, and a monitor never cuts a log.
-const HOLD: Duration = Duration::from_secs(5);
 
 /// The number and the size of a log's last file.
 type Length = (i64, u64);
@@ -92,11 +87,8 @@ pub(crate) fn keep(node_dir: &NodeDir, measure: Measure) -> impl FnOnce(&Lifetim
 
 struct Note {
     file: File,
-    data: PathBuf,
     seen: Lengths,
     noted: Lengths,
-    /// Since when the note has differed from the logs.
-    cut_at: Option<SystemTime>,
     written: String,
 }
 
@@ -105,24 +97,21 @@ impl Note {
         let draft = place(node_dir)?.with_extension("new");
         let (file, written) = (File::create(&draft)?, String::new());
         let (seen, noted) = (Lengths::new(), Lengths::new());
-        let mut note = Note { file, data: node_dir.data(), seen, noted, cut_at: None, written };
+        let mut note = Note { file, seen, noted, written };
         note.update(measure(&node_dir.data())?)?;
         fs::rename(draft, place(node_dir)?)?;
         Ok(note)
     }
 
     fn update(&mut self, now: Lengths) -> io::Result<()> {
-        let changed_at = self.data.metadata()?.modified()?;
-        let is_held = self.cut_at.is_none_or(|cut_at| changed_at < cut_at + HOLD);
         // A log that was cut keeps its old length until it grows again. If the daemon did not cut it,
         // that append leaves a hole, which counts as damage.
         let next = |(name, &length): (&String, &Length)| {
             let has_grown = self.seen.get(name).is_none_or(|&seen| length > seen);
-            let kept = self.noted.get(name).filter(|_| !has_grown && is_held);
+            let kept = self.noted.get(name).filter(|_| !has_grown);
             (name.clone(), kept.copied().unwrap_or(length))
         };
         self.noted = now.iter().map(next).collect();
-        self.cut_at = (self.noted != now).then(|| self.cut_at.unwrap_or_else(SystemTime::now));
         self.seen = now;
         // One write replaces the whole note. JSON ignores the spaces that cover a longer one.
         let mut text = serde_json::to_string(&self.noted)?;
@@ -200,19 +189,5 @@ mod tests {
             }
             assert_eq!(is_trusted(&dir), is_sound);
         }
-    }
-
-    #[test]
-    fn a_log_that_is_cut_stays_in_doubt_while_the_daemon_is_frozen() {
-        let (dir, mut note) = noted();
-        let data = node(&dir).data();
-        put(&dir, 9, "1");
-        note.update(measure(&data).unwrap()).unwrap();
-        sleep(HOLD + Duration::from_millis(100));
-        note.update(measure(&data).unwrap()).unwrap();
-        assert_eq!(note.noted["log"], (9, 3));
-        fs::write(data.join("high-watermarks"), "").unwrap();
-        note.update(measure(&data).unwrap()).unwrap();
-        assert!(is_trusted(&dir));
     }
 }

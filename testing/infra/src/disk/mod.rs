@@ -1,6 +1,6 @@
-//! Decides whether a Kafka or Ceph replica may start from the disk that it finds.
+//! Decides whether a Ceph replica may start from the disk that it finds.
 //!
-//! Both systems trust a replica's own record of what it has acknowledged. A replica that has lost a
+//! Ceph trusts a replica's own record of what it has acknowledged. A replica that has lost a
 //! write can form a majority with one that never had it, and then the write is gone. So a replica
 //! may form a majority with one other only if its disk [`marker`] proves that this is the disk that
 //! it last wrote to, nothing changed during its [`downtime`], and it finds no damage. With any other
@@ -10,7 +10,7 @@
 //! - Another disk is waiting too, as after a reboot or a move. Then all three disks are compared
 //!   before any two of them acknowledge anything. Every acknowledged write is still on one of them,
 //!   so there is no need to identify the stale disk, and no clock is used. Each daemon does this in
-//!   its own way. Kafka copies the best replica of each log, the monitors delay the least advanced
+//!   its own way. The monitors delay the least advanced
 //!   one, and the OSDs serve nothing until all three are up.
 //!
 //! Two disks that have both lost data are not handled.

@@ -4,8 +4,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{fs, io};
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::tools::{self, program, run};
 
 /// Change this whenever pom.xml changes.
@@ -18,24 +16,21 @@ pub struct Installation {
 }
 
 impl Installation {
-    /// The folder whose `libs` has the jars.
-    pub fn folder(&self) -> &Path {
-        &self.folder
-    }
-
-    /// A JVM with Kafka on its class path.
+    /// A JVM with Kafka on its class path. It is tuned to start quickly, not to run fast.
     pub fn java(&self) -> Command {
         let mut java = Command::new(&self.java);
+        java.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData"]);
         java.arg("-cp").arg(self.folder.join("libs/*")).stdin(Stdio::null());
         java
     }
 
-    /// Changes when Java or the jars are replaced or moved.
-    pub(super) fn fingerprint(&self) -> io::Result<u64> {
-        let identify = |path: &Path| Ok((path.canonicalize()?, path.metadata()?.modified()?));
-        let both: io::Result<Vec<_>> =
-            [&*self.java, &self.folder].into_iter().map(identify).collect();
-        Ok(xxh3_64(format!("{:?}", both?).as_bytes()))
+    /// Runs a broker with these settings.
+    pub fn broker(&self, properties: &Path) -> io::Result<Command> {
+        let (mut java, logging) = (self.java(), properties.with_extension("log4j2.properties"));
+        fs::write(&logging, include_str!("log4j2.properties"))?;
+        java.arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
+        java.args(["-Xmx512m", "-XX:+ExitOnOutOfMemoryError", "kafka.Kafka"]).arg(properties);
+        Ok(java)
     }
 }
 

@@ -111,10 +111,6 @@ impl PlannedView {
         self.is_draining && self.ready_for(now).is_some()
     }
 
-    pub(crate) fn view(&self) -> &View {
-        &self.view
-    }
-
     /// The view to append behind a cut, if any. If the cut announces a checkpoint, `span` is the time
     /// since the previous one was taken. An upgrade's drain takes about as long.
     pub(crate) fn due(

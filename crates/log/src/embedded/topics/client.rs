@@ -80,10 +80,6 @@ impl Topics for TopicClient {
         ask::<Option<Bounds>>(&self.server, &request).await.map(Vec::from_iter)
     }
 
-    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
-        self.bounds(topic).await
-    }
-
     fn read(
         &self,
         topic: &str,

@@ -46,7 +46,7 @@ fn publish(rig: &Rig, numbers: &[u32]) {
         let event = format!(
             r#"{{"position":[1,{n}],"index":0,"entity":"counter","key":"{n}","value":{n}}}"#
         );
-        Message { group: 0, key: "counter".into(), value: event.into() }
+        Message { group: 0, value: event.into() }
     }));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let log = epochwright_log::connect_over(&Default::default(), &address).await.unwrap();

@@ -1,4 +1,4 @@
-//! Reads the notes in which an earlier release recorded what it dropped. Nothing writes them any more.
+//! Reads the notes in which an earlier release recorded what it dropped.
 //!
 //! They are the metadata of the offsets of a consumer group without members. Each is `OFFSET:DIGEST`,
 //! with the digest of the record before that offset. A trim's note also has half the topic's incarnation.
@@ -11,10 +11,10 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use tokio::task::spawn_blocking;
 
-use super::{KafkaTopics, requests};
-use crate::kafka::ask_until_answered;
+use super::OldLog;
 use crate::kafka::background_drop::BackgroundDrop;
 use crate::kafka::brokers::Brokers;
+use crate::kafka::requests;
 use crate::kafka::settings::{self, LoggingContext};
 use crate::tuning::TUNING;
 use crate::{Digest, LogError, Offset, Start, Topics, digest, records_at};
@@ -36,7 +36,7 @@ impl Note {
     }
 }
 
-impl KafkaTopics {
+impl OldLog {
     /// A trim that the brokers have forgotten counts, unless the topic or its record there is another.
     pub(super) async fn noted_starts(
         &self,
@@ -47,7 +47,7 @@ impl KafkaTopics {
         if bounds.iter().all(|kept| kept.end == 0) || !self.may_have_groups().await? {
             return Ok(starts);
         }
-        let (brokers, group) = (self.brokers.clone(), format!("{}dropped", self.prefix));
+        let (brokers, group) = (self.brokers.clone(), self.kafka_name("dropped"));
         let (name, partitions) = (self.kafka_name(topic), bounds.len() as i32);
         let notes = spawn_blocking(move || load(&brokers, &group, &name, partitions)).await;
         let notes = notes.map_err(LogError::unavailable)?.map_err(LogError::unavailable)?;
@@ -71,13 +71,12 @@ impl KafkaTopics {
     }
 
     async fn may_have_groups(&self) -> Result<bool, LogError> {
-        let admin = self.admin.clone();
-        ask_until_answered(move || {
+        self.ask(|admin| {
             let client = admin.client()?;
             let answers = requests::describe(&client, GROUPS_TOPIC, &[requests::ANY_BROKER]);
             match answers.and_then(|mut it| it.next().expect("one broker was asked")) {
                 Err(RDKafkaErrorCode::TopicAuthorizationFailed) => Ok(true),
-                answer => Ok(admin.note(answer)?.is_some()),
+                answer => Ok(answer.map_err(LogError::unavailable)?.is_some()),
             }
         })
         .await

@@ -11,9 +11,9 @@ use std::ops::Range;
 use anyhow::{Context, bail};
 use rdkafka::Offset::{Beginning, End};
 
-use super::requests::{self, BrokerId, Description};
 use crate::Offset;
 use crate::kafka::admin::Client;
+use crate::kafka::requests::{self, BrokerId, Description};
 use crate::tuning::TUNING;
 
 /// The leader of each partition, or nothing if the topic does not exist. This call blocks.

@@ -14,19 +14,19 @@ use crate::tuning::TUNING;
 pub(super) type BrokerId = i32;
 
 /// Leaves the choice to librdkafka.
-pub(in crate::kafka) const ANY_BROKER: BrokerId = -1;
+pub(super) const ANY_BROKER: BrokerId = -1;
 
 /// What one broker believes of a topic.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(in crate::kafka) struct Description {
+pub(super) struct Description {
     /// Half of the random ID that Kafka gives each topic when it is made.
-    pub(in crate::kafka) id: u64,
+    pub(super) id: u64,
     /// By partition.
-    pub(in crate::kafka) leaders: Vec<Option<BrokerId>>,
+    pub(super) leaders: Vec<Option<BrokerId>>,
 }
 
 /// The brokers' descriptions in the order of their arrival. One is `None` if there is no such topic.
-pub(in crate::kafka) fn describe<'a>(
+pub(super) fn describe<'a>(
     client: &'a Client,
     topic: &str,
     brokers: &[BrokerId],
