@@ -244,6 +244,13 @@ fn table(status: &Value) -> String {
         let name = worker["name"].as_str().unwrap_or_default();
         format!("  {name:<12} {} partitions", worker["partitions"])
     }));
+    if let Some(reason) = status["handover"].as_str() {
+        let members = status["members"].as_array().map_or(&[][..], Vec::as_slice);
+        let idle = members.iter().filter(|it| it["partitions"] == 0);
+        let idle = Vec::from_iter(idle.filter_map(|it| it["name"].as_str()));
+        lines.push(format!("standing by {}, since {reason}", idle.len()));
+        lines.extend(idle.iter().map(|name| format!("  {name}")));
+    }
     if let Some(replicas) = status["log_replicas"].as_array() {
         lines.push(format!("log         {} replicas", replicas.len()));
         lines.extend(replicas.iter().map(|replica| {

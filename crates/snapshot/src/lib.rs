@@ -58,6 +58,7 @@ mod parity;
 mod policy;
 mod progress;
 mod purge;
+mod reader;
 mod reply_lookup;
 mod request_ids;
 mod sceptical;
@@ -95,6 +96,7 @@ pub use load::Sink;
 pub use memory::MemoryStore;
 pub use progress::LoadProgress;
 pub use purge::ReplacedObjects;
+pub use reader::Reader;
 pub use request_ids::RequestIds;
 pub use sceptical::Sceptical;
 pub use scrub::{Scrub, Scrubbed};
@@ -113,6 +115,7 @@ pub struct Snapshots {
     spawner: Arc<dyn Spawner>,
     tuning: Tuning,
     value_indexes: value_index::ValueIndexes,
+    read_before: reader::ReadBefore,
     /// The objects in which a read has met damage, and which a [`Scrub`] checks first.
     suspects: Arc<Mutex<BTreeSet<name::ObjectName>>>,
     scrub_queue: Arc<Mutex<scrub::Queue>>,
@@ -128,6 +131,7 @@ impl Snapshots {
             spawner,
             tuning,
             value_indexes,
+            read_before: reader::ReadBefore::default(),
             suspects,
             scrub_queue,
             unsalted,

@@ -43,6 +43,8 @@ fn view(number: u64) -> View {
         secret: Secret::PUBLIC,
         standbys: Vec::new(),
         follows_outage: false,
+        teams: Vec::new(),
+        second_standbys: Vec::new(),
     }
 }
 

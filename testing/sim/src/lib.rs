@@ -36,6 +36,7 @@ mod jobs;
 mod log;
 mod nemesis;
 mod network;
+mod owners;
 mod pieces;
 mod poison;
 mod reads;
@@ -76,6 +77,7 @@ pub use crate::fickle::fickle;
 pub use crate::flaky::flaky;
 pub use crate::indexes::indexes;
 pub use crate::jobs::jobs;
+pub use crate::owners::owners;
 pub use crate::pieces::pieces;
 pub use crate::poison::{poison, recorded_poison};
 pub use crate::restores::restores;
@@ -87,6 +89,8 @@ pub use crate::upgrade::handovers;
 use crate::world::World;
 use epochwright_engine::testing::RandomApplication;
 
+/// In seeds with this bit, the owners change several times a second, and some faults aim at that.
+pub const HANDOVER_SEEDS: u64 = 1 << 28;
 /// In seeds with this bit, a recovery has room for very few writes, and so saves them ahead.
 pub const CRAMPED_SEEDS: u64 = 1 << 29;
 /// In seeds with this bit, most types are placed by a prefix of their keys.

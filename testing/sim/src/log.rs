@@ -204,6 +204,22 @@ impl World {
                     self.count("prepared moves");
                 }
             }
+            ControlRecord::Handover(handover) => {
+                self.trace(format_args!("{from:?}: {handover:?} {verdict}"));
+                if let Some(view) = log.control.view().filter(|_| counts) {
+                    self.count("handovers");
+                    let hosts = view.members.iter().map(|member| member.machine().into());
+                    self.clocks.borrow_mut().hosts.insert(view.number, hosts.collect());
+                    if let Some(intent) = log.control.intent() {
+                        let is_upgrade = intent.view.version() != view.version();
+                        self.count(if is_upgrade {
+                            "handovers in an upgrade"
+                        } else {
+                            "handovers in a move"
+                        });
+                    }
+                }
+            }
             ControlRecord::CrashReport(crash_report) => {
                 self.trace(format_args!("{from:?}: {crash_report:?} {verdict}"));
                 self.count(if crash_report.is_isolated_retry {
@@ -257,6 +273,9 @@ impl World {
                 }
                 if checkpoint.is_some() {
                     self.count("checkpoints");
+                }
+                if checkpoint.and_then(|it| log.cuts.get(&it)).is_some_and(|it| it.0 < view) {
+                    self.count("checkpoints that outlasted a handover");
                 }
                 if log.stamps.values().next_back().is_some_and(|last| last.time > cut.stamp.time) {
                     self.fail(format!("time ran backwards in epoch {epoch}"));

@@ -76,6 +76,9 @@ struct Kind {
     /// As `--mixed`, but with the memory for standbys, and with faults that aim at them
     #[arg(long)]
     standbys: bool,
+    /// As `--standbys`, and the owners change several times a second
+    #[arg(long)]
+    owners: bool,
     /// As `--mixed`, but with little room for the writes that a recovery redoes
     #[arg(long)]
     cramped: bool,
@@ -123,6 +126,7 @@ impl Kind {
             Self { restores: true, .. } => epochwright_sim::restores,
             Self { handovers: true, .. } => epochwright_sim::handovers,
             Self { standbys: true, .. } => epochwright_sim::standbys,
+            Self { owners: true, .. } => epochwright_sim::owners,
             Self { cramped: true, .. } => epochwright_sim::cramped,
             Self { stalls: true, .. } => epochwright_sim::stalls,
             Self { flaky: true, .. } => epochwright_sim::flaky,

@@ -55,6 +55,8 @@ enum Fault {
     Shuffle,
     /// One of the faults that aim at [standbys](mod@crate::standbys).
     AtStandbys,
+    /// One of those that aim at a [change of owners](mod@crate::owners).
+    AtOwners,
 }
 
 use Fault::*;
@@ -74,6 +76,9 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
     if world.config.has_room {
         kinds.extend(vec![AtStandbys; kinds.len().div_ceil(2)]);
     }
+    if world.config.hands_over {
+        kinds.extend(vec![AtOwners; kinds.len().div_ceil(2)]);
+    }
     if world.releases.has_handovers {
         kinds.extend(vec![Handover; kinds.len()]);
     }
@@ -91,7 +96,9 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
         });
         start += world.millis(0..world.config.fault_gap_millis);
     }
-    join(episodes.count(), world.trouble_gateways(end)).await;
+    let end_of_handovers = world.config.hands_over.then(|| world.scheduler.now() + end);
+    let handovers = crate::owners::hand_over_until(world, end_of_handovers);
+    join(join(episodes.count(), world.trouble_gateways(end)), handovers).await;
 }
 
 /// Chance alone would seldom hit the moments after a new view.
@@ -185,6 +192,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Upgrade, _) => crate::upgrade::upgrade(world).await,
         (Handover, _) => crate::upgrade::hand_over(world, Luck::Bad).await,
         (ArbitraryView, _) => arbitrary_view(world),
+        (AtOwners, _) => crate::owners::strike(world).await,
         (AtStandbys, _) => crate::standbys::strike(world).await,
         (Shuffle, _) => shuffle(world).await,
     }
@@ -277,14 +285,14 @@ fn victim(world: &World) -> usize {
     cut_writer.filter(|_| world.one_in(3)).unwrap_or_else(|| world.below(world.size.get()))
 }
 
-fn nodes(world: &World) -> Vec<Node> {
+pub(crate) fn nodes(world: &World) -> Vec<Node> {
     let workers = (0..world.size.get()).map(Node::Worker);
     let coordinators = (0..world.config.coordinators).map(Node::Coordinator);
     let gateways = (0..GATEWAYS).map(Node::Gateway);
     workers.chain(coordinators).chain(gateways).chain([Node::Log, Node::Store]).collect()
 }
 
-fn cuts(world: &World, these: &[Node], those: &[Node]) -> Vec<NetworkFault> {
+pub(crate) fn cuts(world: &World, these: &[Node], those: &[Node]) -> Vec<NetworkFault> {
     let directions = [0..1, 1..2, 0..2, 0..2][world.below(4)].clone();
     let pairs = these.iter().flat_map(|a| those.iter().map(move |b| (*a, *b)));
     let both = pairs.map(|(a, b)| [NetworkFault::BrokenLink(a, b), NetworkFault::BrokenLink(b, a)]);
@@ -296,7 +304,7 @@ pub(crate) async fn last(world: &World) {
     world.sleep_random([0..100, 100..1500, 1500..4000][world.below(3)].clone()).await;
 }
 
-async fn pause(world: &World, scope: &Scope) {
+pub(crate) async fn pause(world: &World, scope: &Scope) {
     scope.pause();
     last(world).await;
     scope.resume();
@@ -319,7 +327,7 @@ fn arbitrary_view(world: &Rc<World>) {
     let members = Vec::from_iter(chosen.map(|worker| worker.member.clone()));
     if !members.is_empty() {
         let view = next_view(
-            world.log.borrow().control.view(),
+            world.log.borrow().control.members().as_ref(),
             members,
             world.config.partitions,
             world.secrets[0],
@@ -330,7 +338,8 @@ fn arbitrary_view(world: &Rc<World>) {
 }
 
 async fn shuffle(world: &Rc<World>) {
-    let Some(mut view) = world.log.borrow().staffed_view().cloned() else { return };
+    let members = world.log.borrow().control.members();
+    let Some(mut view) = members.filter(|it| !it.members.is_empty()) else { return };
     view.number += 1;
     for owner in view.placement.owners.iter_mut().filter(|_| world.one_in(2)) {
         *owner = world.below(view.members.len()) as u16;

@@ -15,6 +15,7 @@ use epochwright_engine::{
 use crate::checker::decode;
 use crate::clients::GATEWAYS;
 use crate::network::Node;
+use crate::worker::machine_of;
 use crate::world::World;
 
 /// Reads have the tickets from this one on.
@@ -89,6 +90,11 @@ impl World {
         let machines =
             if self.is_fault_period() { self.workers.borrow().len() } else { self.size.get() };
         let (world, worker) = (Rc::clone(self), self.below(machines.max(1)));
+        // Only owners answer, and after the faults a gateway knows them.
+        let log = self.log.borrow();
+        let owners =
+            log.control.view().filter(|_| log.control.is_handed_over() && !self.is_fault_period());
+        let worker = owners.map_or(worker, |it| machine_of(&it.members[worker % it.members.len()]));
         self.send(Node::Gateway(gateway), Node::Worker(worker), move || {
             if let Some(process) = world.live_worker(worker) {
                 process.read(reads.expect("a batch arrives as it left"));

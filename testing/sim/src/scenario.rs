@@ -59,6 +59,7 @@ pub(crate) struct RunConfig {
     pub(crate) has_room: bool,
     /// Half of the processes have room for very few unsaved writes, and all are lost now and then.
     pub(crate) is_cramped: bool,
+    pub(crate) hands_over: bool,
     /// How many zones the hosts are spread over, if they have any.
     pub(crate) zones: Option<usize>,
     pub(crate) feed_bytes: usize,
@@ -124,6 +125,7 @@ impl RunConfig {
             extension: None,
             has_room: false,
             is_cramped: false,
+            hands_over: false,
             zones: None,
             feed_bytes: usize::MAX,
             fickle_one_in: 0,
@@ -159,6 +161,16 @@ impl RunConfig {
         self.settings.inline_output_bytes = pick(rng, &[0, 0, self.settings.inline_output_bytes]);
         self.zones = pick(rng, &[None, Some(2), Some(3)]);
         self.feed_bytes = pick(rng, &[2000, usize::MAX, usize::MAX]);
+    }
+
+    /// Some runs have enough machines for teams, in which the coordinators hand over too.
+    pub(crate) fn hand_over_often(&mut self, rng: &mut SeededRng) {
+        (self.hands_over, self.workers) = (true, self.workers.max(2));
+        self.settings.first_recorded_epoch = pick(rng, &[20, 0, 0, 0, 0, 0]);
+        self.fault_gap_millis = self.fault_gap_millis.max(pick(rng, &[1200, 3000]));
+        if rng.below(4) == 0 {
+            (self.workers, self.hosts) = (pick(rng, &[9, 10, 12]), pick(rng, &[9, usize::MAX]));
+        }
     }
 
     /// Makes a redo take many rounds.
@@ -264,7 +276,7 @@ pub(crate) async fn settle(world: &World) {
         let log = world.log.borrow();
         log.control.checkpoint().is_some_and(|checkpoint| {
             let mut workers = (0..world.size.get()).filter_map(|index| world.live_worker(index));
-            checkpoint.view.number == log.control.view_number()
+            log.control.has_saved_home()
                 && checkpoint.view.members.len() == world.size.get()
                 && workers.all(|worker| checkpoint.view.members.contains(&worker.member))
         })

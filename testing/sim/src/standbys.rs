@@ -17,7 +17,7 @@ pub fn standbys(seed: u64, trace: bool) -> Run {
 }
 
 pub(crate) async fn strike(world: &Rc<World>) {
-    let Some(view) = world.log.borrow().staffed_view().cloned() else { return };
+    let Some(view) = world.log.borrow().control.members() else { return };
     let partition = world.below(view.placement.owners.len()) as u32;
     let Some((owner, standby)) = view.owner_of(partition).zip(view.standby_of(partition)) else {
         return;

@@ -87,6 +87,9 @@ impl World {
             config.cramp(&mut aside);
         }
         config.draw_redo_limit(&mut aside);
+        if seed & crate::HANDOVER_SEEDS != 0 {
+            config.hand_over_often(&mut aside);
+        }
         let application = match config.hot_calls {
             _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),

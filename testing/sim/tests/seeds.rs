@@ -308,6 +308,36 @@ fn three_hundred_more_seeds_promote_standbys() {
     }
 }
 
+fn change_owners(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::owners, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_change_owners_often() {
+    assert!(change_owners(0..15)["handovers"] >= 50);
+}
+
+#[test]
+#[ignore = "slow: three hundred clusters"]
+fn three_hundred_more_seeds_change_owners_often() {
+    let counts = change_owners(15..315);
+    for rarity in [
+        "checkpoints that outlasted a handover",
+        "compactions that outlasted a handover",
+        "crashes in a handover",
+        "cuts of the network in a handover",
+        "fetches after a handover",
+        "handovers in a move",
+        "handovers in an upgrade",
+        "old replies found after a handover",
+        "pauses in a handover",
+    ] {
+        assert!(counts.get(rarity) >= Some(&10), "too few {rarity}: {counts:#?}");
+    }
+}
+
 #[test]
 fn each_action_has_one_continuation_that_tells_the_truth() {
     let epochwright_sim::Survey { counts, failures } =
@@ -436,7 +466,7 @@ fn a_few_seeds_redo_what_was_recorded_in_pieces() {
 
 #[test]
 fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
-    let survey = survey_of(epochwright_sim::cramped, 0..135, 5);
+    let survey = survey_of(epochwright_sim::cramped, 0..270, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
-    assert!(survey.counts["saves ahead"] >= 135, "{:#?}", survey.counts);
+    assert!(survey.counts["saves ahead"] >= 270, "{:#?}", survey.counts);
 }

@@ -8,7 +8,7 @@ use crate::View;
 /// The view that a coordinator wants next.
 ///
 /// An intent is only advice, and no answer depends on it. The last one in the control log applies
-/// until the next view arrives or nobody repeats it. So an intent never has to be withdrawn, and a
+/// until the next home view arrives or nobody repeats it. So an intent never has to be withdrawn, and a
 /// reader that starts after a trim soon learns of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
@@ -19,9 +19,12 @@ pub struct Intent {
 
 impl Intent {
     /// Identifies this intent when a worker reports that it is prepared. It covers named fields, and
-    /// not the whole view, so releases that know different fields agree on it.
+    /// not the whole view, so releases that know different fields agree on it. A handover changes
+    /// only the number, which is left out.
     pub fn fingerprint(&self) -> u64 {
-        let named = (self.view.fingerprint(), &self.view.placement.owners, &self.view.standbys);
+        let View { placement, standbys, second_standbys, members, secret, .. } = &self.view;
+        let incarnations = Vec::from_iter(members.iter().map(|member| member.incarnation));
+        let named = (secret, incarnations, &placement.owners, standbys, second_standbys);
         xxh3_64(&postcard::to_stdvec(&named).expect("a vector takes any write"))
     }
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochwright_engine::PartitionId;
+use epochwright_engine::{PartitionId, WorkerIndex};
 
 use crate::tuning::TUNING;
-use crate::{Activity, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber};
+use crate::{
+    Activity, ControlLog, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber,
+};
 
 #[derive(Debug)]
 pub(super) struct Entry {
@@ -133,14 +135,19 @@ impl HeartbeatTable {
         self.entries.values().filter(is_present).map(|entry| &entry.heartbeat)
     }
 
-    pub(super) fn health<'a>(&'a self, view: Option<&'a View>) -> ClusterHealth<'a> {
+    /// `view` is the log's [members](ControlLog::members).
+    pub(super) fn health<'a>(
+        &'a self,
+        view: Option<&'a View>,
+        log: &'a ControlLog,
+    ) -> ClusterHealth<'a> {
         let number = view.map_or(0, |view| view.number);
         let members = view.map_or(&[][..], |view| &view.members);
         let (heard, mut spares): (Vec<_>, Vec<_>) =
             self.present().partition(|worker| members.contains(&worker.member));
-        let fingerprint = std::cell::LazyCell::new(|| view.map_or(0, View::fingerprint));
+        let fingerprint = std::cell::LazyCell::new(|| log.home().map_or(0, View::fingerprint));
         spares.retain(|spare| {
-            spare.condition.view == number
+            spare.condition.view >= log.home().map_or(0, |home| home.number)
                 && spare.view_fingerprint == *fingerprint
                 && spare.self_check.reaches_log
                 && spare.self_check.reaches_store
@@ -153,7 +160,17 @@ impl HeartbeatTable {
             reports.entry(report.incarnation).or_default().push((&prober.member, report));
         }
         let version = view.map_or(0, View::version);
-        ClusterHealth { heartbeats: self, view, number, version, members, heard, spares, reports }
+        ClusterHealth {
+            heartbeats: self,
+            view,
+            newest: log.view(),
+            number,
+            version,
+            members,
+            heard,
+            spares,
+            reports,
+        }
     }
 }
 
@@ -161,12 +178,14 @@ impl HeartbeatTable {
 pub(super) struct ClusterHealth<'a> {
     heartbeats: &'a HeartbeatTable,
     pub(super) view: Option<&'a View>,
+    /// The same, but after a handover it has only the owners.
+    pub(super) newest: Option<&'a View>,
     pub(super) number: ViewNumber,
     pub(super) version: u64,
     pub(super) members: &'a [Member],
     /// The heartbeats of the members that can be heard. Only their probe reports are used.
     pub(super) heard: Vec<&'a Heartbeat>,
-    /// The heartbeats of other workers that have read this view, and reach the log and the store.
+    /// The heartbeats of other workers that have read the home view, and reach the log and the store.
     pub(super) spares: Vec<&'a Heartbeat>,
     /// Probe reports and their probers, by the incarnation of the probed worker.
     reports: BTreeMap<u64, Vec<(&'a Member, &'a ProbeReport)>>,
@@ -179,6 +198,22 @@ impl<'a> ClusterHealth<'a> {
 
     pub(super) fn member(&self, incarnation: u64) -> Option<&'a Member> {
         self.members.iter().find(|member| member.incarnation == incarnation)
+    }
+
+    /// Whether every partition's owner is the member that stores it.
+    pub(super) fn is_at_home(&self) -> bool {
+        self.view.zip(self.newest).is_none_or(|(home, newest)| home.has_owners_of(newest))
+    }
+
+    /// Whether steps wait for this member.
+    pub(super) fn is_in_steps(&self, member: &Member) -> bool {
+        self.newest.is_some_and(|it| it.members.contains(member))
+    }
+
+    /// The place among all members of the one that has this index in steps.
+    pub(super) fn place_of(&self, index: WorkerIndex) -> Option<usize> {
+        let member = self.newest?.members.get(usize::from(index))?;
+        self.members.iter().position(|it| it == member)
     }
 
     /// The members on the same machine, with this one.

@@ -130,6 +130,16 @@ impl Moves {
         stuck.iter().filter(|_| others_wait).map(|member| member.incarnation).collect()
     }
 
+    /// The plan outlasts a handover, which has taken its number.
+    pub(super) fn handed_over(&mut self, now: Duration) {
+        self.current.iter_mut().for_each(|seen| seen.intent.view.number += 1);
+        self.quiet_until = now;
+    }
+
+    pub(super) fn is_upgrading(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
+        self.seen(now).is_some_and(|seen| seen.intent.view.version() != health.version)
+    }
+
     fn seen(&self, now: Duration) -> Option<&SeenIntent> {
         self.current.as_ref().filter(|seen| now - seen.last_read < TUNING.views.intent_ttl)
     }
@@ -216,6 +226,12 @@ impl SeenIntent {
             let is_lost = late.contains(&(*standby, member)) && is_stuck(member) && !holds_it;
             if is_lost || owner != planned.placement.owners[id as usize] {
                 *standby = farthest(&planned.members, owner, &takers, id);
+            }
+        }
+        for (id, second) in view.second_standbys.iter_mut().enumerate() {
+            if !takers.contains(second) || view.placement.owners[id] != planned.placement.owners[id]
+            {
+                *second = view.placement.owners[id];
             }
         }
         (view != *planned).then_some(Intent { view, ready: false })

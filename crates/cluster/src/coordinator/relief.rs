@@ -58,6 +58,11 @@ impl Relief {
         self.wanted_since = self.wanted_since.or(Some(now)).filter(|_| !self.slow.is_empty());
     }
 
+    /// A handover has left the late members out.
+    pub(super) fn forget(&mut self) {
+        (self.slow, self.wanted_since, self.lateness) = Default::default();
+    }
+
     pub(super) fn is_overdue(&self, now: Duration) -> bool {
         self.wanted_since.is_some_and(|since| now - since >= TUNING.detection.calm)
     }

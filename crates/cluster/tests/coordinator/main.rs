@@ -4,6 +4,7 @@ mod balance;
 mod busy_store;
 mod hanging_objects;
 mod noisy_hosts;
+mod owners;
 mod placement;
 mod relief;
 mod rig;
@@ -14,6 +15,7 @@ mod stalls;
 mod standbys;
 mod starvation;
 mod starved_store;
+mod teams;
 mod versions;
 mod zones;
 

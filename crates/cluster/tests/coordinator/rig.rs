@@ -55,6 +55,8 @@ pub(crate) struct Worker {
     /// Half of its memory.
     pub(crate) state_bytes: u64,
     pub(crate) misses_checkpoint: bool,
+    pub(crate) needs_its_share: bool,
+    pub(crate) doubts_time: bool,
     /// Whether it has saved its part of a checkpoint that is in flight.
     pub(crate) has_saved: Option<bool>,
     pub(crate) part_bytes: u64,
@@ -110,6 +112,8 @@ pub(crate) struct Rig {
     pub(crate) work: Option<Vec<f32>>,
     /// The size of the state, of which each member holds an equal share.
     pub(crate) held_bytes: u64,
+    /// What the cuts say of the work of all owners together.
+    pub(crate) busy_workers: f32,
     /// That of all evictions.
     pub(crate) evidence: Vec<String>,
 }
@@ -150,6 +154,7 @@ impl Rig {
             zones: None,
             work: None,
             held_bytes: 0,
+            busy_workers: 0.0,
             evidence: Vec::new(),
         }
     }
@@ -215,6 +220,8 @@ impl Rig {
             reads_hang: false,
             lacks_memory: false,
             misses_checkpoint: false,
+            needs_its_share: false,
+            doubts_time: false,
             has_saved: None,
             part_bytes: 0,
             has_slow_part: false,
@@ -274,6 +281,11 @@ impl Rig {
         self.log.view().expect("there is a view")
     }
 
+    pub(crate) fn home(&self) -> &View {
+        self.log.home().expect("there is a view")
+    }
+
+    /// Those of the newest view.
     pub(crate) fn members(&self) -> Vec<usize> {
         let mut members: Vec<usize> = self.view().members.iter().map(index).collect();
         members.sort_unstable();
@@ -316,7 +328,7 @@ impl Rig {
             self.measure(i);
         }
         let worker = &mut self.workers[i];
-        let activity = match self.log.view().and_then(|view| view.index_of(&worker.member)) {
+        let activity = match self.log.home().and_then(|view| view.index_of(&worker.member)) {
             Some(_) => worker.stuck.unwrap_or(Activity::Running),
             None => Activity::Spare,
         };
@@ -348,13 +360,15 @@ impl Rig {
         let condition = Condition { is_input_stopped: worker.is_input_stopped, ..condition };
         // A spare keeps what it had.
         if let Some(view) =
-            self.log.view().filter(|_| worker.keeps_standbys && activity != Activity::Spare)
+            self.log.home().filter(|_| worker.keeps_standbys && activity != Activity::Spare)
         {
             let held = owned(view).into_iter().chain(view.standbys_of(&worker.member));
             worker.holds = held.fold(PartitionSet::default(), PartitionSet::with);
         }
         let condition = Condition {
             keeps_standbys: worker.keeps_standbys,
+            needs_its_share: worker.needs_its_share,
+            doubts_time: worker.doubts_time,
             holds: if worker.keeps_standbys && !worker.is_loading_standbys {
                 worker.holds
             } else {
@@ -440,7 +454,7 @@ impl Rig {
             self.workers[i].liveness.set_view(now, &view);
         } else if self.reaches(me, Node::Log) && self.workers[i].view < self.log.view_number() {
             self.workers[i].view = self.log.view_number();
-            self.workers[i].liveness.set_view(now, self.log.view().expect("there is a view"));
+            self.workers[i].liveness.set_view(now, self.log.home().expect("there is a view"));
         }
         let machine = self.workers[i].member.machine();
         let late =
@@ -490,7 +504,7 @@ impl Rig {
         self.checkpoints += 1;
         self.cut(Some(Checkpoint {
             epoch: self.records.len() as u64 - 1,
-            view: self.view().clone(),
+            view: self.home().clone(),
         }));
     }
 
@@ -504,6 +518,7 @@ impl Rig {
                 previous: self.log.last_hash(),
                 application: view.version(),
                 max_epochs: 1,
+                busy_permille: (self.busy_workers * 1000.0) as u32,
                 checkpoint,
                 metadata: metadata.unwrap_or_default(),
                 ..Cut::default()
@@ -536,6 +551,7 @@ impl Rig {
         self.records.push(record.clone());
         match record {
             ControlRecord::View(_) if counts => (self.view_began, self.intent) = (self.now, None),
+            ControlRecord::Handover(_) if counts => self.intent = self.log.intent().cloned(),
             ControlRecord::Intent(it) if counts && it.ready => {
                 self.append(ControlRecord::View(it.view))
             }

@@ -72,7 +72,8 @@ fn returns_need_no_load_and_keep_standbys_even() {
             assert!(holders.contains(&view.owner_of(id)) && holders.contains(&view.standby_of(id)));
         }
         let counts = Vec::from_iter(view.members.iter().map(|it| view.standbys_of(it).count()));
-        assert!(counts.iter().all(|count| (75..=96).contains(count)), "{counts:?}");
+        // Each partition has two.
+        assert!(counts.iter().all(|count| (150..=192).contains(count)), "{counts:?}");
     }
 }
 

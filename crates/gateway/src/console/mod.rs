@@ -82,7 +82,7 @@ impl Console {
         }
         let (status, members) = {
             let control = control.borrow();
-            (Status::of(&control), control.view().map(|view| view.members.clone()))
+            (Status::of(&control), control.home().map(|view| view.members.clone()))
         };
         let members =
             join_all(members.into_iter().flatten().map(|Member { name, address, .. }| async {

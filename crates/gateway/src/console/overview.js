@@ -56,22 +56,23 @@ function showHealth(text, bad) {
   document.title = bad ? `⚠ ${text}` : "Epochwright";
 }
 
-function showWorkers(members, departed, { partitions, view, workers }) {
+function showWorkers(members, departed, { partitions, view, workers, handover }) {
   const card = (name, title, down, load, ...lines) => {
     const bar = element("progress", { value: load });
     const details = lines.map((line) => element("span", { className: "detail" }, line));
     const className = down ? "worker down" : "worker";
     return element("li", { className, title }, element("strong", {}, name), bar, ...details);
   };
+  const partitionsOf = (name) => workers.find((worker) => worker.name === name)?.partitions;
   const cards = members.map(({ name, address, worker_stats, rate }) => {
-    const owned = `${workers.find((worker) => worker.name === name)?.partitions ?? 0} partitions`;
+    const owned = partitionsOf(name) ? `${partitionsOf(name)} partitions` : "Standing by";
     const load = rate?.("busy_seconds") ?? 0;
     return card(name, address, !worker_stats, load, worker_stats ? `${Math.round(load * 100)}% busy` : "Not answering", owned);
   });
   cards.push(...departed.map((name) => card(name, "", true, 0, "Gone", "partitions moved")));
   cards.sort((a, b) => a.firstChild.textContent.localeCompare(b.firstChild.textContent, "en", { numeric: true }));
   byId("workers").replaceChildren(...cards);
-  byId("placement").textContent = `${count(partitions)} partitions, view ${view}`;
+  byId("placement").textContent = `${count(partitions)} partitions, view ${view}${handover ? `, handed over since ${handover}` : ""}`;
 }
 
 function fill(table, rows, otherwise) {

@@ -200,6 +200,10 @@ async fn status_and_metrics_follow_the_cluster() {
         "epoch": 3, "checkpoint_epoch": 2, "view": 1, "partitions": 16, "max_epochs_to_finish": 2,
         "busy_workers": 1.5, "version": format!("{:016x}", epochwright_cluster::version_hash("test")),
         "workers": [{"name": "worker", "partitions": 16}], "time": "1970-01-01T00:00:00Z",
+        "members": [
+            {"name": "worker", "machine": "127.0.0.1", "partitions": 16, "standbys": 0},
+            {"name": "idle", "machine": "127.0.0.1", "partitions": 0, "standbys": 0},
+        ],
     });
     eventually(async || client.get("/v1/status").await.json() == expected).await;
     assert_eq!(client.metric(r#"replies_total{outcome="committed"}"#).await, 3);

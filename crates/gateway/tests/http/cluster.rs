@@ -292,6 +292,8 @@ impl Cluster {
                 secret: Secret::new(state.secret),
                 standbys: Vec::new(),
                 follows_outage: false,
+                teams: Vec::new(),
+                second_standbys: Vec::new(),
             };
             state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);

@@ -73,6 +73,8 @@ impl Cluster {
             view: View {
                 standbys: Vec::new(),
                 follows_outage: false,
+                teams: Vec::new(),
+                second_standbys: Vec::new(),
                 number: 0,
                 members: Vec::new(),
                 placement: placement.clone(),

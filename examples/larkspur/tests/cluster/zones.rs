@@ -6,12 +6,13 @@ use std::ops::ControlFlow;
 use std::process::Child;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::thread::{self, sleep};
+use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_infra::{Cluster, get};
 use epochwright_local::{Role, processes, wait_until};
-use larkspur_bench::{Options, Phase, Workload};
+use larkspur_bench::{Options, Phase, Report, Workload};
+use serde_json::Value;
 
 use crate::client::{Client, eventually, evicted_alive};
 use crate::start;
@@ -96,43 +97,63 @@ fn relieve(cluster: &Cluster, worker: &str) {
     });
 }
 
+/// A sale that goes on until it is finished.
+struct Sale {
+    committed: Arc<AtomicU64>,
+    is_over: Arc<AtomicBool>,
+    thread: JoinHandle<Report>,
+}
+
+impl Sale {
+    /// Returns after the set-up, which takes as long as the machine needs, and gives up by itself.
+    fn start(cluster: &Cluster) -> Self {
+        let (committed, is_over) = (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
+        let thread = thread::spawn({
+            let (committed, is_over) = (committed.clone(), is_over.clone());
+            let mut options = Options::new(cluster.manifest().gateways.clone());
+            (options.rate, options.duration) = (RATE, Duration::from_secs(600));
+            options.scale.fans = Some(20_000);
+            move || {
+                let report = larkspur_bench::run(Workload::Sale, &options, move |progress| {
+                    if progress.phase == Phase::Load {
+                        committed.store(progress.committed, Relaxed);
+                    }
+                    if is_over.load(Relaxed) {
+                        ControlFlow::Break(())
+                    } else {
+                        ControlFlow::Continue(())
+                    }
+                });
+                report.unwrap()
+            }
+        });
+        while committed.load(Relaxed) == 0 && !thread.is_finished() {
+            sleep(Duration::from_millis(50));
+        }
+        Self { committed, is_over, thread }
+    }
+
+    fn sells(&self, tickets: u64, timeout: Duration) -> bool {
+        let goal = self.committed.load(Relaxed) + tickets;
+        wait_until(timeout, || self.committed.load(Relaxed) >= goal)
+    }
+
+    fn finish(self) -> Report {
+        self.is_over.store(true, Relaxed);
+        self.thread.join().unwrap()
+    }
+}
+
 /// Loses each zone in turn, and so the log's leader and the writer of cuts too. The store hangs from the moment
 /// at which `prepare` returns.
 fn lose_each_zone(prepare: impl Fn(&Cluster, usize)) {
     let workers = WORKERS.to_string();
     let (_dir, mut cluster) = start(&["--replicated", "--no-restart", "--workers", &workers]);
     let workers = spread_over_zones(&cluster);
-    let (committed, is_over) = (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
-    let sale = thread::spawn({
-        let (committed, is_over) = (committed.clone(), is_over.clone());
-        let mut options = Options::new(cluster.manifest().gateways.clone());
-        (options.rate, options.duration) = (RATE, Duration::from_secs(600));
-        options.scale.fans = Some(20_000);
-        move || {
-            larkspur_bench::run(Workload::Sale, &options, move |progress| {
-                if progress.phase == Phase::Load {
-                    committed.store(progress.committed, Relaxed);
-                }
-                if is_over.load(Relaxed) {
-                    ControlFlow::Break(())
-                } else {
-                    ControlFlow::Continue(())
-                }
-            })
-        }
-    });
-    let sells = |tickets, timeout| {
-        let goal = committed.load(Relaxed) + tickets;
-        wait_until(timeout, || committed.load(Relaxed) >= goal)
-    };
-
-    // The set-up takes as long as the machine needs, and gives up by itself.
-    while committed.load(Relaxed) == 0 && !sale.is_finished() {
-        sleep(Duration::from_millis(50));
-    }
+    let sale = Sale::start(&cluster);
 
     let outages = [0, 1, 2].map(|zone| {
-        assert!(sells(RATE, 6 * PATIENCE), "the sale is not under way");
+        assert!(sale.sells(RATE, 6 * PATIENCE), "the sale is not under way");
         eventually("all replicas", || cluster.replicas_caught_up().then_some(()));
         await_standbys(&cluster);
         let began = Instant::now();
@@ -147,13 +168,12 @@ fn lose_each_zone(prepare: impl Fn(&Cluster, usize)) {
         println!("zone {zone} is lost after {:?}", began.elapsed());
         let from = SystemTime::now();
         signal("SIGSTOP");
-        assert!(sells(3 * RATE, PATIENCE), "without zone {zone}, commits wait for the store");
+        assert!(sale.sells(3 * RATE, PATIENCE), "without zone {zone}, commits wait for the store");
         let to = SystemTime::now();
         signal("SIGCONT");
         (from, to)
     });
-    is_over.store(true, Relaxed);
-    let report = sale.join().unwrap().unwrap();
+    let report = sale.finish();
     println!(
         "{report}\npauses: {:?}",
         outages.map(|(from, to)| report.longest_gap_between(from, to))
@@ -206,4 +226,41 @@ fn a_cluster_sells_without_a_zone_and_the_store_just_after_an_eviction() {
         eventually("the eviction", || (!members(cluster).contains(&worker)).then_some(()));
         signal(&worker, "SIGCONT");
     });
+}
+
+#[test]
+#[ignore = "slow: nine machines"]
+fn a_team_sells_and_takes_checkpoints_without_its_slow_machine() {
+    let (_dir, mut cluster) = start(&["--no-restart", "--workers", "9"]);
+    let mut workers = spread_over_zones(&cluster);
+    let (sale, status) = (Sale::start(&cluster), || Client::of(&cluster, 0).get("/v1/status").body);
+    let stands_by = |worker: &str| {
+        let status = status();
+        let is_idle = |it: &Value| it["name"] == worker && it["partitions"] == 0;
+        let is_member = status["members"].as_array()?.iter().any(is_idle);
+        (is_member && status["handover"].is_string()).then(|| status["epoch"].as_u64())?
+    };
+    let mut slow = String::new();
+    for _ in 0..3 {
+        eventually("three copies", || {
+            let ready = gauge(&cluster, "standbys_ready")?.iter().sum::<f64>();
+            (ready >= 2.0 * status()["partitions"].as_f64()?).then_some(())
+        });
+        slow = members(&cluster).remove(0);
+        // It also wrote the cuts. Every checkpoint still needs its part.
+        while_slow(cluster.pid(&slow).unwrap(), || {
+            let epoch = eventually("a handover", || stands_by(&slow));
+            let has_saved = || status()["checkpoint_epoch"].as_u64() > Some(epoch);
+            eventually("a later checkpoint", || stands_by(&slow).filter(|_| has_saved()));
+        });
+        assert!(sale.sells(RATE, PATIENCE), "commits have stopped");
+    }
+    // No memory is left of what the standbys have stored.
+    println!("restarting all workers, just after {slow} stood by");
+    workers.extend(spread_over_zones(&cluster));
+    assert!(sale.sells(RATE, 4 * PATIENCE), "the cluster has not recovered");
+    let report = sale.finish();
+    assert!(report.passed(), "{report}");
+    cluster.kill_everything().unwrap();
+    workers.into_iter().for_each(|mut worker| _ = worker.wait());
 }

@@ -16,6 +16,7 @@ mod large_values;
 mod log_lines;
 mod maps;
 mod outputs;
+mod owners;
 mod predictions;
 mod protocol;
 mod recovery;
@@ -40,6 +41,7 @@ pub(super) const AREAS: &[Area] = &[
     outputs::AREA,
     large_values::AREA,
     standbys::AREA,
+    owners::AREA,
     save_ahead::AREA,
     maps::AREA,
     additions::AREA,

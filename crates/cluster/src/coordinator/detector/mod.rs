@@ -90,8 +90,10 @@ impl Detector {
         health: &ClusterHealth<'a>,
     ) -> Vec<(&'a Member, Symptom)> {
         let baseline = Baseline::of(health);
-        self.wants_cpu_probes = baseline.wants_cpu_probes();
         let mut found = probes::examine(now, health, &baseline);
+        // Beside members that own nothing, every owner would seem to lose much time.
+        self.wants_cpu_probes = health.is_at_home() && baseline.wants_cpu_probes();
+        found.retain(|it| it.symptom.evidence != Evidence::LostTime || health.is_at_home());
         found.extend(self.waits.examine(now, health));
         self.testers.observe(now, health);
         found.extend(self.saves.examine(now, health, &self.since, &self.testers));

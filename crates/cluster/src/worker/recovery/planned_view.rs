@@ -10,7 +10,7 @@
 //!    their shards.
 //! 4. Worker 0 appends the view behind one of its cuts.
 //!
-//! A failure at any point causes its own view, and the intent is forgotten.
+//! A failure at any point causes its own view, and the intent is forgotten. It outlasts a [handover](crate::Handover).
 //!
 //! No version takes over epochs of another that are not in a checkpoint. So in an
 //! [upgrade](crate::control::upgrade), worker 0 takes checkpoints in quick succession at the last step. The
@@ -94,6 +94,14 @@ impl PlannedView {
             is_draining,
             handed_over,
         }
+    }
+
+    /// The same plan, after a handover has changed what this worker owns and has taken the plan's number.
+    pub(crate) fn renumbered(self, cx: &mut Context) -> Self {
+        let view = View { number: cx.history.view_number() + 1, ..self.view.clone() };
+        let (intent, last_read) =
+            (Intent { view, ready: self.ready_since.is_some() }, self.last_read);
+        Self { last_read, ..Self::read(cx, Some(self), intent) }
     }
 
     pub(crate) fn is_forgotten(&self, now: Duration) -> bool {

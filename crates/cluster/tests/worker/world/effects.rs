@@ -77,6 +77,7 @@ impl World {
                 }
             }
             Effect::LeaveView => self.node(name).readers.clear(),
+            Effect::CloseSnapshots | Effect::ReadSnapshots { .. } => {}
             Effect::Link(peers) => self.node(name).peers = peers.into_iter().collect(),
             Effect::Send(mut frame) => {
                 frame
@@ -246,6 +247,7 @@ impl World {
             ControlRecord::Cancellation(_) => "cancellation".into(),
             ControlRecord::TimeConfirmation(_) => "confirmation of the time".into(),
             ControlRecord::Drain(_) => "drain".into(),
+            ControlRecord::Handover(handover) => format!("{handover:?}"),
             ControlRecord::View(view) => {
                 let owners = view.placement.owners.iter();
                 let owners = Vec::from_iter(owners.map(|&i| &*view.members[usize::from(i)].name));

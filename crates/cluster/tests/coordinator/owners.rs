@@ -1,0 +1,148 @@
+//! In a cluster of teams, the coordinators leave late machines out of the steps.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::rig::{Node, Rig};
+
+/// Twelve machines of two workers. Machines 0 to 2 are the first team.
+fn rig() -> Rig {
+    let mut rig = Rig::running_in_zones(24, 2, Some(3));
+    rig.workers.iter_mut().for_each(|worker| worker.keeps_standbys = true);
+    rig.announce_checkpoint();
+    rig.quiet()
+}
+
+fn delay(rig: &mut Rig, machine: usize, millis: u64) {
+    let workers = &mut rig.workers[2 * machine..2 * machine + 2];
+    workers.iter_mut().for_each(|it| it.delay = Duration::from_millis(millis));
+}
+
+fn owning(rig: &Rig) -> BTreeSet<usize> {
+    rig.members().into_iter().map(|worker| worker / 2).collect()
+}
+
+fn team_of(rig: &Rig, machine: usize) -> Vec<usize> {
+    let home = rig.home();
+    let workers = home.members.iter().map(|it| it.name.parse::<usize>().unwrap());
+    let teams = Vec::from_iter(workers.zip(&home.teams).filter(|(it, _)| it % 2 == 0));
+    let own = teams.iter().find(|(it, _)| it / 2 == machine).unwrap().1;
+    teams.iter().filter(|(_, team)| *team == own).map(|(it, _)| it / 2).collect()
+}
+
+#[test]
+fn a_late_machine_is_left_out_within_a_second_and_owns_its_share_again_after_a_calm() {
+    let mut rig = rig();
+    delay(&mut rig, 4, 4);
+    assert_eq!(rig.run(1000), 1);
+    assert!(owning(&rig).len() == 4 && !owning(&rig).contains(&4), "{:?}", owning(&rig));
+    assert_eq!((rig.run(60_000), rig.home().number), (0, 1));
+    delay(&mut rig, 4, 0);
+    assert_eq!((rig.run(11_000), rig.run(3000)), (0, 1));
+    assert!(rig.view().has_owners_of(rig.home()));
+}
+
+#[test]
+fn machines_that_are_nearly_as_quick_or_all_as_late_keep_equal_shares() {
+    let mut rig = rig();
+    delay(&mut rig, 4, 1);
+    assert_eq!(rig.run(20_000), 0);
+    let mut rig = self::rig();
+    (0..12).for_each(|machine| delay(&mut rig, machine, 8));
+    assert_eq!(rig.run(20_000), 0);
+}
+
+#[test]
+fn each_team_follows_its_best_machine_and_stays_where_no_other_is_clearly_better() {
+    let mut rig = rig();
+    let team = team_of(&rig, 0);
+    for best in [team[1], team[2], team[0]] {
+        team.iter().for_each(|it| delay(&mut rig, *it, if *it == best { 0 } else { 6 }));
+        assert_eq!(rig.run(2000), 1);
+        assert_eq!(Vec::from_iter(owning(&rig).into_iter().filter(|it| team.contains(it))), [best]);
+    }
+    delay(&mut rig, team[0], 8);
+    assert_eq!(rig.run(20_000), 0);
+}
+
+#[test]
+fn a_frozen_owner_is_left_out_within_60_ms_and_evicted_only_if_it_stays_away() {
+    let mut rig = rig();
+    let frozen = vec![Node::Worker(0), Node::Worker(1)];
+    rig.frozen.clone_from(&frozen);
+    assert_eq!(rig.run(60), 1);
+    assert!(!owning(&rig).contains(&0));
+    assert_eq!(rig.run(3000), 0);
+    rig.frozen.clear();
+    assert_eq!((rig.run(5000), rig.home().number), (0, 1));
+    rig.frozen = frozen;
+    assert_eq!((rig.run(8000), rig.home().members.len()), (1, 22));
+}
+
+#[test]
+fn the_owners_are_only_as_few_as_can_carry_the_load() {
+    // Four machines could not carry twice this, so only the late one goes.
+    for (busy_workers, machines) in [(2.0, 4), (7.0, 11), (14.0, 12)] {
+        let mut rig = rig();
+        rig.busy_workers = busy_workers;
+        rig.run(500);
+        delay(&mut rig, 4, 4);
+        rig.run(2000);
+        assert_eq!(owning(&rig).len(), machines, "with {busy_workers} busy");
+    }
+}
+
+#[test]
+fn the_owners_widen_as_soon_as_a_cut_shows_that_they_are_busy() {
+    let mut rig = rig();
+    delay(&mut rig, 4, 4);
+    assert_eq!((rig.run(2000), owning(&rig).len()), (1, 4));
+    rig.busy_workers = 7.0;
+    assert_eq!((rig.run(150), owning(&rig).len()), (1, 11));
+    assert_eq!(rig.run(20_000), 0);
+}
+
+#[test]
+fn a_member_gets_no_partition_that_it_does_not_hold() {
+    let mut rig = rig();
+    let team = team_of(&rig, 0);
+    for worker in team[1..].iter().flat_map(|machine| [2 * machine, 2 * machine + 1]) {
+        rig.workers[worker].is_loading_standbys = true;
+    }
+    rig.run(500);
+    delay(&mut rig, team[0], 4);
+    assert_eq!(rig.run(5000), 0);
+}
+
+#[test]
+fn trouble_with_the_store_or_the_time_makes_every_member_an_owner() {
+    let troubles: [fn(&mut Rig); 2] = [
+        |rig| rig.workers[8].needs_its_share = true,
+        |rig| rig.workers[..12].iter_mut().for_each(|it| it.doubts_time = true),
+    ];
+    for trouble in troubles {
+        let mut rig = rig();
+        delay(&mut rig, 4, 4);
+        rig.workers[0].doubts_time = true;
+        assert_eq!(rig.run(2000), 1);
+        trouble(&mut rig);
+        assert_eq!((rig.run(300), rig.run(10_000), owning(&rig).len()), (1, 0, 12));
+    }
+}
+
+#[test]
+fn a_move_goes_on_through_handovers() {
+    let mut rig = rig();
+    let team = team_of(&rig, 0);
+    rig.workers[23].leaving = true;
+    rig.workers[22].preloads = false;
+    rig.run(2000);
+    let planned = rig.intent.as_ref().unwrap().fingerprint();
+    for best in &team {
+        team.iter().for_each(|it| delay(&mut rig, *it, if it == best { 0 } else { 6 }));
+        assert_eq!((rig.run(2000), rig.home().number), (1, 1));
+        assert_eq!(rig.intent.as_ref().unwrap().fingerprint(), planned);
+    }
+    rig.workers[22].preloads = true;
+    assert_eq!((rig.run(500), rig.home().members.len()), (1, 23));
+}

@@ -1,0 +1,94 @@
+//! Frequent [handovers](Handover), mostly among the holders of each partition, and faults that aim at them.
+//!
+//! They come at any moment and for no reason, since no answer may depend on a coordinator being right. The other
+//! faults go on meanwhile, so handovers meet checkpoints, compactions, moves, upgrades and restores.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochwright_cluster::{ControlRecord, Handover};
+
+use crate::log::Stream;
+use crate::network::{NetworkFault, Node};
+use crate::worker::machine_of;
+use crate::world::World;
+use crate::{HANDOVER_SEEDS, ROOMY_SEEDS, Run, nemesis};
+
+/// Runs one seed of a sequence that takes every kind of run and of application in turn.
+pub fn owners(seed: u64, trace: bool) -> Run {
+    crate::mixed_from(HANDOVER_SEEDS | ROOMY_SEEDS, seed, trace)
+}
+
+pub(crate) async fn hand_over_until(world: &Rc<World>, end: Option<Duration>) {
+    let Some(end) = end else { return };
+    let longest_gap = [60, 300, 1000][world.below(3)];
+    loop {
+        world.sleep_random(0..longest_gap).await;
+        if world.scheduler.now() >= end {
+            return;
+        }
+        hand_over(world);
+    }
+}
+
+/// Returns the former and the new owner of some partition.
+fn hand_over(world: &Rc<World>) -> Option<[usize; 2]> {
+    let (record, sides) = {
+        let log = world.log.borrow();
+        let (view, home) = log.staffed_view().zip(log.control.home())?;
+        // A careless one may come too early, or name workers that have no copy. That only costs a home view.
+        let is_careless = world.one_in(40);
+        let is_running = log.control.last_cut().is_some_and(|cut| cut.view == view.number);
+        if !(is_careless || (log.control.has_saved_home() && (is_running || world.one_in(4)))) {
+            return None;
+        }
+        let is_wanted = Vec::from_iter(home.members.iter().map(|_| world.one_in(2)));
+        let goes_home = world.one_in(6);
+        let owners = home.partitions().map(|id| {
+            let holds = |it: &u16| {
+                let worker = world.live_worker(machine_of(&home.members[usize::from(*it)]));
+                worker.is_some_and(|it| it.condition.get().holds.contains(id))
+            };
+            match home.holders(id).filter(holds).find(|it| is_wanted[usize::from(*it)]) {
+                _ if is_careless && world.one_in(8) => world.below(home.members.len()) as u16,
+                Some(holder) if !goes_home => holder,
+                _ => home.placement.owners[id as usize],
+            }
+        });
+        let handover =
+            Handover { number: view.number + 1, owners: owners.collect(), reason: String::new() };
+        let id = world.below(handover.owners.len());
+        let heir = &home.members[usize::from(handover.owners[id])];
+        (ControlRecord::Handover(handover), [view.owner_of(id as u32)?, heir].map(machine_of))
+    };
+    drop(world.append(Node::Coordinator(0), Stream::Control, record.encode().into()));
+    Some(sides)
+}
+
+/// One side of a handover dies, is paused or is cut off, from just before it to just after it.
+pub(crate) async fn strike(world: &Rc<World>) {
+    let Some(sides) = hand_over(world) else { return };
+    let victim = sides[world.below(2)];
+    world.scheduler.sleep(world.config.log_latency * world.below(4) as u32).await;
+    match (world.below(4), world.live_worker(victim)) {
+        (0, _) => {
+            world.count("crashes in a handover");
+            world.kill_worker(victim, world.one_in(2));
+            nemesis::last(world).await;
+            if victim < world.size.get() {
+                world.start_worker(victim);
+            }
+        }
+        (1, Some(worker)) => {
+            world.count("pauses in a handover");
+            nemesis::pause(world, &worker.scope).await;
+        }
+        (2, _) => {
+            world.count("cuts of the network in a handover");
+            let others = nemesis::nodes(world).into_iter().filter(|it| *it != Node::Worker(victim));
+            let cuts = nemesis::cuts(world, &[Node::Worker(victim)], &Vec::from_iter(others));
+            nemesis::trouble(world, cuts).await;
+        }
+        _ => nemesis::trouble(world, vec![NetworkFault::NoFeed(Node::Worker(victim))]).await,
+    }
+}

@@ -1,0 +1,49 @@
+//! Bugs in a handover among the members.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area = Area {
+    name: "owners",
+    finder: Finder::Seeds { flags: "--owners", first: 0 },
+    mutants: MUTANTS,
+};
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a checkpoint is announced before the members that own nothing have stored their parts",
+        edits: &[("cluster/src/worker/checkpoint/keeper.rs", "!is_first || ", "true || !is_first || ")],
+    },
+    Mutant {
+        bug: "a report of an earlier checkpoint counts for the one in flight",
+        edits: &[("cluster/src/worker/checkpoint/keeper.rs", "it.saved == Some(epoch)", "it.saved.is_some()")],
+    },
+    Mutant {
+        bug: "a keeper stores its part before its standbys have added theirs",
+        edits: &[("cluster/src/worker/checkpoint/keeper.rs", "changes.len() == self.partitions.len()", "changes.len() >= self.partitions.len().min(1)")],
+    },
+    Mutant {
+        bug: "a keeper without memory drops the standbys that it has to store",
+        edits: &[("cluster/src/worker/replicas/roles.rs", "roles.entry(*id).or_insert(Role::Standby);", "let _ = id;")],
+    },
+    Mutant {
+        bug: "a former owner takes back the checkpoint in flight",
+        edits: &[("engine/src/state/partition/rewind.rs", "self.take_back_checkpoints(epoch);", "self.take_back_checkpoints(0);")],
+    },
+    Mutant {
+        bug: "an heir goes on reading the checkpoint that was the newest at the handover",
+        edits: &[("snapshot/src/reader.rs", "*announced.newest.lock() = Arc::new(newest);", "let _ = (announced, newest);")],
+    },
+    Mutant {
+        bug: "a reader that starts at a checkpoint's cut misses the handover",
+        edits: &[("cluster/src/control/mod.rs", "handover.and_then(|it| it.view(&checkpoint.view))", "handover.and(None)")],
+    },
+    Mutant {
+        bug: "a member follows a handover before the home view's first checkpoint",
+        edits: &[("cluster/src/worker/reactions.rs", "&& cx.history.log().has_saved_home()", "")],
+    },
+    Mutant {
+        bug: "the owners' clocks decide the time by themselves",
+        edits: &[("cluster/src/time/mod.rs", "before.machines.max(present)", "if walls.len() < present.into() { walls.len() as u16 } else { before.machines.max(present) }")],
+    },
+];
