@@ -138,6 +138,8 @@ impl Run {
         let machines = roles
             .iter()
             .flat_map(|(role, hosts)| hosts.iter().map(|it| (it.clone(), *role, node(it))));
+        // If its host takes time from this machine, every call seems slower.
+        let own = ("this machine".into(), "load", Node::on_loopback(&std::env::temp_dir())?);
         let ports = self.metrics_port..self.metrics_port.saturating_add(self.workers_each);
         let traces = self
             .workers
@@ -145,7 +147,7 @@ impl Run {
             .flat_map(|host| ports.clone().map(move |port| format!("http://{host}:{port}/trace")));
         Ok(Addresses {
             route: Route { gateways, workers, replicas },
-            machines: machines.collect(),
+            machines: machines.chain([own]).collect(),
             traces: traces.collect(),
         })
     }

@@ -26,6 +26,7 @@ fn traces(views: &[&[usize]]) -> Vec<Trace> {
                     traces[machine].records.push((at + 7_000_000 * (4 - machine as u64), it))
                 };
                 let id = |step| StepId { view: view as _, epoch, step };
+                note(now, TraceRecord::Sent { step: id(0), from: me, to: me });
                 for step in 1..=2 {
                     let began = now + u64::from(step - 1) * step_length;
                     let sent = began + length_on(machine);

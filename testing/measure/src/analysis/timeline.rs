@@ -211,6 +211,9 @@ fn read(
                     called = at - f64::from(stretch.length) / 1e3;
                 }
             }
+            // Steps count from 1. Frames before those stay within a machine, and count for its first step.
+            TraceRecord::Sent { step, .. } | TraceRecord::Received { step, .. }
+                if step.step == 0 => {}
             TraceRecord::Began(epoch) => began = Some((epoch, called)),
             TraceRecord::Sent { step, to, .. } => with((step.view, step.epoch), &mut |part| {
                 for first in
