@@ -1,9 +1,189 @@
 # Where the time goes
 
+The sale's p99 on 96 workers was many times what its machines need, and we could not say why without patching the code. Now [one command](../docs/benchmarks/where-the-time-goes.md) prints the tables below.
+
 ## The questions for many machines
 
 One machine has neither the network nor the wandering noise of shared hosts, so these need the 25 machines of [the benchmarks](../docs/benchmarks/many-machines.md#the-machines).
 
 1. How far is the sale on 96 workers from the limit, and where does its time go, with the commit path of b852ea0f?
 2. Does the trace change what it measures, and does our short program for the limit agree with the larger model that it came from?
-3. Does a choice of owners that is under a second old keep the worst owner quiet under the product's own load?
+3. Does a fresh choice of owners keep the worst owner quiet under the product's own load? [It does](quiet-owners.md).
+
+The three took 76 core-hours.
+
+## The commit path of b852ea0f
+
+96 workers ran on 12 machines, with three replicas of the log, 12 shards, three gateways, and Ceph on six machines. The load was 250,000 calls a second, with one promoter and 1,024 partitions.
+**Smaller than the target:** each run lasted 30 s, and had only the 9.8M wallets and seats that it touched, with no profiles. So the state was far below 300 GB. No machine failed.
+The machines were virtual, on busy hosts, with tunnels between them that use their own cores. The log was on their root disks.
+
+**The limit** is a call that passes a gateway and one worker, does no work, and is synced on two replicas of three. We measured it for 5 s on the same machines at the same rate, before and after each run.
+
+| p50 / p99, ms | the sale | the limit before | after | times the lower limit |
+|---|--:|--:|--:|--:|
+| traced | 196 / **546** | 13 / 47 | 6.4 / 22 | 31 / 25 |
+| b852ea0f itself | 255 / **777** | 7.9 / 57 | 6.3 / 28 | 40 / 28 |
+| traced again | 189 / **622** | 17 / 237 | 8.1 / 40 | 23 / 16 |
+
+Every check passed, and no call was refused. For most of the second run one machine had been relieved, and for most of the third two. The tables below are those of the first.
+
+**The machines mostly waited, so the way they coordinate must change.**
+
+- Until 90% had finished a phase, the engines computed for 5% of the time. They waited for the wire for 39%, for another machine for 32%, and for their own machine for 18%. The workers' disks were idle.
+- The tails after the 90% were a third of the time. The median tail was under 2 ms, so a few long ones make up most of that.
+- The last machines had no more work. The one that was last most often had the least, and its host took the most cores from it.
+- Step 2 only checks IDs, and took 9 ms. Step 3 runs every call, and took 10. So a step costs its crossing, and not its work.
+- A cut took 26 ms from the last machine's end of the epoch until all had read it.
+
+### Single calls
+
+From a call's arrival in its gateway. The last two columns add up. At the client, the mean was 216 ms.
+
+| stage, ms | median | mean | slowest 1% |
+|---|--:|--:|--:|
+| gateway | 0.2 | 0.8 | 2.6 |
+| append_wait | 0.0 | 0.6 | 4.8 |
+| input_append | 4.5 | 6.0 | 7.4 |
+| input_read | 0.9 | 1.6 | 4.1 |
+| epoch_wait | 25 | 33 | 131 |
+| deferred | 0.0 | 0.1 | 5.7 |
+| step_1 | 11.5 | 15.5 | 65 |
+| step_2 | 9.2 | 12.8 | 38 |
+| step_3 | 11.8 | 14.8 | 43 |
+| step_4 | 8.9 | 11.3 | 22 |
+| step_5 | 8.3 | 10.9 | 21 |
+| apply | 0.5 | 0.7 | 1.5 |
+| cut_append | 32 | 37 | 133 |
+| cut_read | 0.0 | 0.8 | 2.3 |
+| reply | 4.1 | 6.3 | 9.6 |
+| total | 133 | 153 | 492 |
+
+### Phases of an epoch
+
+When half, 90% and the last of the machines had finished, since the first worker began the epoch. The first four figures are medians over 559 epochs, and the others are means over the longest 1%. The mean epoch had 96 workers on 12.0 machines.
+
+| phase, ms | half | 90% | last | tail | longest 1%: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| begun | 1.9 | 4.7 | 7.0 | 1.5 | 3.5 | 19.0 | 51 |
+| step 1 sent | 2.5 | 5.5 | 7.9 | 1.8 | 4.8 | 23 | 53 |
+| step 1 delivered | 11.5 | 14.0 | 16.2 | 1.5 | 70 | 81 | 94 |
+| step 2 sent | 11.8 | 14.4 | 16.9 | 1.6 | 71 | 83 | 96 |
+| step 2 delivered | 20 | 22 | 25 | 1.7 | 103 | 112 | 118 |
+| step 3 sent | 21 | 24 | 27 | 2.0 | 106 | 116 | 126 |
+| step 3 delivered | 30 | 32 | 35 | 1.5 | 133 | 139 | 150 |
+| step 4 sent | 31 | 33 | 36 | 1.6 | 133 | 141 | 152 |
+| step 4 delivered | 38 | 41 | 43 | 1.3 | 156 | 161 | 168 |
+| step 5 sent | 38 | 42 | 43 | 1.4 | 157 | 163 | 170 |
+| step 5 delivered | 47 | 50 | 52 | 1.4 | 175 | 183 | 206 |
+| applied | 48 | 51 | 53 | 1.6 | 176 | 188 | 212 |
+| cut queued for the log | 56 | 56 | 56 | 0.0 | 237 | 237 | 237 |
+| cut read | 74 | 77 | 79 | 2.1 | 268 | 276 | 287 |
+
+### What the owners' engine threads did
+
+Until 90% had sent each step or applied the epoch, and from then until the last had. Those tails were 34% of the time.
+
+| share of their time | up to 90% | in the tails |
+|---|--:|--:|
+| computing | 5.3% | 1.0% |
+| receiving frames, input and feeds | 1.5% | 0.9% |
+| sending frames and replies | 1.1% | 0.2% |
+| blocked: disk, page fault or lock | 0.1% | 0.1% |
+| runnable, but without a core | 3.4% | 2.1% |
+| waiting for its own machine to send | 11.8% | 4.6% |
+| waiting for another machine to send | 32% | 89% |
+| waiting for frames on the wire, and for their reader to wake | 39% | 1.6% |
+| waiting for its hub to hand them out, and to wake | 5.9% | 0.8% |
+| waiting for the next epoch | 0.0% | 0.0% |
+
+### Why the last ones were last
+
+How far the last to send in a step was behind the mean, and what it had more of.
+
+| ms | mean step | worst 1% |
+|---|--:|--:|
+| it read the step before's frames later | 2.7 | 24 |
+| its busiest thread ran for longer | 0.5 | 2.7 |
+| a thread of its was blocked or had no core | 1.6 | 11.9 |
+| its threads slept for longer, or woke later | 0.9 | 2.0 |
+| **behind by** | 5.7 | 41 |
+
+### Who was last
+
+Its work is the transactions and visits that it ran, against the mean owner's. Cores are stolen by its host, here while it was an owner.
+
+| name | owner in | last in | by, ms | its work | cores stolen |
+|---|--:|--:|--:|--:|--:|
+| worker-10 | 100% | 27% | 7.1 | 0.94 | 2.3 |
+| worker-3 | 100% | 13.4% | 3.8 | 1.03 | 1.2 |
+| worker-1 | 100% | 11.2% | 3.9 | 1.03 | 1.6 |
+| worker-7 | 100% | 9.5% | 4.9 | 1.03 | 1.5 |
+| worker-9 | 100% | 8.4% | 6.1 | 0.94 | 1.3 |
+| worker-4 | 100% | 8.3% | 5.6 | 1.03 | 1.4 |
+| worker-2 | 100% | 7.8% | 7.9 | 1.03 | 1.3 |
+| worker-6 | 100% | 4.9% | 3.7 | 1.03 | 1.0 |
+| worker-0 | 100% | 3.2% | 6.1 | 1.03 | 0.4 |
+| worker-8 | 100% | 2.8% | 2.8 | 0.94 | 0.5 |
+| worker-11 | 100% | 2.3% | 11.4 | 0.94 | 0.7 |
+| worker-5 | 100% | 1.4% | 3.8 | 1.03 | 0.6 |
+
+### Views
+
+A pause lasts from the last epoch of one view to the first new epoch of the next.
+
+| view | from second | workers | machines | epochs | pause, ms | first epoch | median | longest | most cores stolen from an owner |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 0.0 | 96 | 12 | 559 |  | 47 | 53 | 303 | 2.3 |
+
+### Machines
+
+Means over the load, for all of a machine's processes.
+
+| name | role | cores busy | cores stolen | disk busy | MB/s sent |
+|---|--:|--:|--:|--:|--:|
+| gateway-0 | gateway | 1.1 | 1.3 | 0.0% | 18.0 |
+| gateway-1 | gateway | 1.0 | 0.0 | 0.0% | 21 |
+| gateway-2 | gateway | 1.0 | 0.6 | 0.0% | 19.3 |
+| log-0 | log | 0.7 | 0.1 | 21% | 0.2 |
+| log-1 | log | 1.4 | 0.0 | 28% | 47 |
+| log-2 | log | 0.6 | 0.1 | 21% | 0.2 |
+| worker-0 | worker | 2.1 | 0.4 | 0.0% | 33 |
+| worker-1 | worker | 1.9 | 1.6 | 0.0% | 19.4 |
+| worker-2 | worker | 1.8 | 1.3 | 0.0% | 19.1 |
+| worker-3 | worker | 2.2 | 1.2 | 0.0% | 19.6 |
+| worker-4 | worker | 1.8 | 1.4 | 0.0% | 19.2 |
+| worker-5 | worker | 1.6 | 0.6 | 0.0% | 18.8 |
+| worker-6 | worker | 1.9 | 1.0 | 0.0% | 19.7 |
+| worker-7 | worker | 1.8 | 1.5 | 0.0% | 19.2 |
+| worker-8 | worker | 1.8 | 0.5 | 0.0% | 17.9 |
+| worker-9 | worker | 1.8 | 1.3 | 0.0% | 18.0 |
+| worker-10 | worker | 1.8 | 2.3 | 0.0% | 17.8 |
+| worker-11 | worker | 1.7 | 0.7 | 0.0% | 18.0 |
+
+## How we measure
+
+### The trace
+
+| option | |
+|---|---|
+| Hooks wherever the protocol does something | Our first trace had 28 kinds of records, from 23 files of five crates, and followed each epoch's critical path into the log. It cost the engine's thread 5%. It assumed one view, five steps and one writer of cuts, and all three were about to go. |
+| Only metrics | They have no times of single steps, so they cannot say who was last, or what a thread waited for. |
+| **Hooks at the state machine's boundary** | Chosen. Seven calls in the driver's loop see every frame and observation, and the protocol has none. The price is that the log is one opaque stage, and that the wire includes its reader's wake-up. |
+
+The first trace also wrote files, which four scripts gathered from every machine. Now the tool asks each worker's metrics port once a second, so nothing runs on the other machines but the limit's node. A worker that dies loses only its last second.
+A recording of 96 workers for 30 s has 30 to 39 MB.
+
+**We could not see the trace's cost.** The median machine of workers used 1.8 and 2.0 cores in the traced runs, and 1.9 in the other, which was the slowest. That is three runs in heavy noise, so it rules out only a large cost. We did not time the branches that remain while it is off.
+
+### The limit
+
+The model had 41 variants in 2,800 lines, and every node needed all the hosts. We kept the one variant, in about 500 lines. Its nodes have no settings, so the load can measure any subset of machines, such as the owners.
+Run between the sales, the model gave 5.2 / 47 and 8.8 / 65 ms. The nearest figures of ours were 6.4 / 22, 7.9 / 57 and 6.3 / 28. They agree within the noise, which moves the p99 by a factor of three from one minute to the next.
+
+Like the model, it appends to a file. In the model, overwriting one took 1.5 ms less.
+
+### What we got wrong
+
+- **We first measured the limit between the set-up and the load,** as in the table above. Its p99 then reached 237 ms, probably because the cluster was still storing ten million new entities. A high limit flatters us. It is now measured before the set-up, and a run is compared with the lowest of its limits.
+- **We did not watch the load's machine.** Mean calls took 30 to 63 ms longer at the client than in the gateways, where the limit's whole path takes 6. In later runs that gap followed the cores that a host took from the load's machine: 7 ms at 0.7 cores, and 43 ms at 4.3. The tables now show it.
