@@ -58,6 +58,8 @@ The fifth never repeats a lost report, and no seed showed it, since that costs o
 
 ## What is left
 
+[A later entry](parts-of-a-cut.md) sends the parts to the server after all.
+
 - Kafka cannot hold back part of a record, so a call under load still waits for three appends there.
 - The control log is trimmed one checkpoint later than the shards, so outputs stay on the log's disks that much longer.
 - The cut still waits for the epoch's input to be in its shard. That append overlaps with the epoch, so it shows only where a sync takes longer than an epoch.

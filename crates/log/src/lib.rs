@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use epochwright_assembly::{CutName, Part, Receipt};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +100,14 @@ impl LogError {
     }
 }
 
+/// The leader's answer to [`Log::append_part`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartOutcome {
+    pub receipt: Receipt,
+    /// The epoch and the offset of each cut that the part has completed. Those are durable.
+    pub stored: Vec<(u64, Offset)>,
+}
+
 /// A durable log. A record that was acknowledged, or that any reader saw, is never lost.
 #[async_trait]
 pub trait Log: Send + Sync {
@@ -121,6 +130,16 @@ pub trait Log: Send + Sync {
         _read: Offset,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         self.append(stream, record)
+    }
+
+    /// Gives the leader one machine's part of a cut. It appends the cut to the control log once it has
+    /// [all its parts](epochwright_assembly), unless `read` shows that their view may have ended.
+    fn append_part(
+        &self,
+        _part: Part,
+        _read: Offset,
+    ) -> BoxFuture<'static, Result<PartOutcome, LogError>> {
+        Box::pin(async { Err(LogError::Refused("this log takes no cuts".into())) })
     }
 
     /// Tells how full the log is, whenever that changes and now and then.

@@ -26,6 +26,7 @@ pub(crate) struct Log {
     pub(crate) control: ControlLog,
     /// By the offset of their record in the control log.
     pub(crate) attachments: BTreeMap<u64, Bytes>,
+    pub(crate) leader: crate::parts::Leader,
     deleted: crate::drops::Deleted,
     /// The stamps of the accepted cuts.
     pub(crate) stamps: BTreeMap<Epoch, Stamp>,
@@ -52,7 +53,8 @@ impl Log {
     /// Becomes a new log, to which a restore has appended its record `copies` times. The stamps and
     /// cuts up to the backup's `epoch` are kept for the checker.
     pub(crate) fn restore(&mut self, epoch: Epoch, record: &ControlRecord, copies: u64) {
-        (self.streams, self.control, self.attachments, self.deleted) = Default::default();
+        (self.streams, self.control, self.attachments, self.leader, self.deleted) =
+            Default::default();
         self.stamps.split_off(&(epoch + 1));
         self.cuts.split_off(&(epoch + 1));
         for offset in 0..copies {
@@ -74,46 +76,42 @@ impl World {
         stream: Stream,
         record: Bytes,
     ) -> impl Future<Output = Option<u64>> + use<> {
-        self.append_with(from, stream, record, Vec::new())
+        let world = Rc::clone(self);
+        let appended = self.request(from, Node::Log, move || {
+            let is_failing = |it| world.has_trouble(NetworkFault::NoAppends(it));
+            let works = ![from, Node::Log].into_iter().any(is_failing);
+            works.then(|| world.store(from, stream, record, Vec::new()))
+        });
+        async { appended.await.flatten() }
     }
 
-    /// Stores the record and its attachment together, or neither.
-    pub(crate) fn append_with(
-        self: &Rc<Self>,
+    /// Stores the record and its attachment together, and returns its offset.
+    pub(crate) fn store(
+        &self,
         from: Node,
         stream: Stream,
         record: Bytes,
         attachment: Vec<Bytes>,
-    ) -> impl Future<Output = Option<u64>> + use<> {
-        let world = Rc::clone(self);
-        let appended = self.request(from, Node::Log, move || {
-            if [from, Node::Log]
-                .into_iter()
-                .any(|it| world.has_trouble(NetworkFault::NoAppends(it)))
-            {
-                return None;
-            }
-            world.add_to_fingerprint(&record);
-            let mut log = world.log.borrow_mut();
-            let records = log.stream(stream);
-            let offset = records.all.len() as u64;
-            records.all.push(record.clone());
-            records.waiting.clear();
-            if !attachment.is_empty() {
-                world.count("cuts with attachments");
-                log.attachments.insert(offset, attachment.concat().into());
-            }
-            if stream == Stream::Control {
-                let last_cut = |log: &Log| log.control.last_cut().map(|cut| cut.epoch);
-                let before = last_cut(&log);
-                world.follow_control(&mut log, from, offset, &record);
-                let new_cut = last_cut(&log).filter(|it| Some(*it) != before);
-                drop(log);
-                world.control_changed(new_cut);
-            }
-            Some(offset)
-        });
-        async { appended.await.flatten() }
+    ) -> u64 {
+        self.add_to_fingerprint(&record);
+        let mut log = self.log.borrow_mut();
+        let records = log.stream(stream);
+        let offset = records.all.len() as u64;
+        records.all.push(record.clone());
+        records.waiting.clear();
+        if !attachment.is_empty() {
+            self.count("cuts with attachments");
+            log.attachments.insert(offset, attachment.concat().into());
+        }
+        if stream == Stream::Control {
+            let last_cut = |log: &Log| log.control.last_cut().map(|cut| cut.epoch);
+            let before = last_cut(&log);
+            self.follow_control(&mut log, from, offset, &record);
+            let new_cut = last_cut(&log).filter(|it| Some(*it) != before);
+            drop(log);
+            self.control_changed(new_cut);
+        }
+        offset
     }
 
     pub(crate) fn trim(self: &Rc<Self>, from: Node, stream: Stream, first: u64) {

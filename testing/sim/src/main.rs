@@ -94,6 +94,9 @@ struct Kind {
     /// Record outputs in small pieces, and lose all workers meanwhile. `--mixed` leaves this out too
     #[arg(long)]
     pieces: bool,
+    /// Lose, delay and repeat the parts of cuts, and replace the log's leader. `--mixed` leaves this out too
+    #[arg(long)]
+    parts: bool,
     /// Let functions act differently in each view, and lose all workers now and then. `--mixed` leaves this out too
     #[arg(long)]
     fickle: bool,
@@ -132,6 +135,7 @@ impl Kind {
             Self { flaky: true, .. } => epochwright_sim::flaky,
             Self { erasures: true, .. } => epochwright_sim::erasures,
             Self { pieces: true, .. } => epochwright_sim::pieces,
+            Self { parts: true, .. } => epochwright_sim::parts,
             Self { fickle: true, .. } => epochwright_sim::fickle,
             Self { bursts: true, .. } => epochwright_sim::bursts,
             Self { actions: true, .. } => epochwright_sim::actions,

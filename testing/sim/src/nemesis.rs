@@ -184,6 +184,9 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Loss, _) => trouble(world, vec![NetworkFault::Loss(any_node(), world.below(50))]).await,
         (LogTrouble | StoreTrouble, _) => {
             let node = if matches!(fault, LogTrouble) { Node::Log } else { Node::Store };
+            if node == Node::Log {
+                world.change_leader();
+            }
             trouble(world, vec![NetworkFault::Loss(node, [5, 20, 50, 100][world.below(4)])]).await;
         }
         (Resize, _) => resize(world, world.size.get().max(3) - 2 + world.below(5)),

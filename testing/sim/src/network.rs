@@ -34,6 +34,8 @@ pub(crate) enum NetworkFault {
     StuckControl(Node),
     /// Its appends fail, although its probes and reads work. With the log, all appends fail.
     NoAppends(Node),
+    /// Its parts of cuts arrive seconds late, and are not answered.
+    LateParts(Node),
     /// No frame gets between these two, although pings do.
     NoFrames(Node, Node),
     /// Its outputs reach the log, but no standby.

@@ -19,7 +19,6 @@ pub fn pieces(seed: u64, trace: bool) -> Run {
         world.config.settings = Settings {
             shard_record_bytes: 80 << world.below(3),
             unsaved_time: Duration::from_secs(2),
-            inline_output_bytes: 0,
             attached_output_bytes: 0,
             ..world.config.settings.clone()
         };

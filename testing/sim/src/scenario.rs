@@ -65,10 +65,18 @@ pub(crate) struct RunConfig {
     pub(crate) feed_bytes: usize,
     /// One invocation in this many is [not deterministic](mod@crate::fickle). Zero for none.
     pub(crate) fickle_one_in: u64,
+    /// How seldom each fault strikes at [the parts of cuts](mod@crate::parts). Zero for never.
+    pub(crate) part_fault_one_in: usize,
 }
 
 fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
     choices[rng.below(choices.len() as u64) as usize]
+}
+
+/// Passes over the draw of a setting that no longer exists, so that each seed keeps its other choices.
+fn skip(rng: &mut SeededRng) -> &mut SeededRng {
+    rng.roll();
+    rng
 }
 
 impl RunConfig {
@@ -95,8 +103,7 @@ impl RunConfig {
                 idle_checkpoint_gap: millis(rng, &[1000, 30_000]),
                 unsaved_bytes: pick(rng, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
                 unsaved_time: millis(rng, &[5, 200, 20_000, 20_000]),
-                inline_output_bytes: pick(rng, &[0, 0, 600, usual.inline_output_bytes]),
-                trim_gap: millis(rng, &[0, 200, 2000]),
+                trim_gap: millis(skip(rng), &[0, 200, 2000]),
                 retention: Retention {
                     reply_bytes: pick(rng, &[0, 0, 2000, usual.retention.reply_bytes]),
                     mistake_one_in: pick(rng, &[0, 4, 20]),
@@ -129,6 +136,7 @@ impl RunConfig {
             zones: None,
             feed_bytes: usize::MAX,
             fickle_one_in: 0,
+            part_fault_one_in: 0,
         };
         // A shorter gap than the usual one is fixed, as an operator's is, so that faults meet checkpoints.
         if config.settings.checkpoint_gap < usual.checkpoint_gap {
@@ -142,7 +150,7 @@ impl RunConfig {
         self.settings.first_recorded_epoch = pick(rng, &[u64::MAX, u64::MAX, 100, 0, 0, 0]);
     }
 
-    /// Some logs take no attachments. On others, only the smaller outputs fit in them.
+    /// In some runs no output fits in its cut, and in others only the smaller ones do.
     pub(crate) fn draw_attaching(&mut self, rng: &mut SeededRng) {
         self.settings.attached_output_bytes = pick(rng, &[0, 0, 1000, 4 << 20, 4 << 20]);
     }
@@ -158,8 +166,7 @@ impl RunConfig {
         (self.has_room, self.settings.state_bytes) = (true, usize::MAX);
         self.settings.first_recorded_epoch = pick(rng, &[100, 0, 0, 0, 0, 0]);
         self.settings.load_bytes = pick(rng, &[2 << 20, self.settings.load_bytes]);
-        self.settings.inline_output_bytes = pick(rng, &[0, 0, self.settings.inline_output_bytes]);
-        self.zones = pick(rng, &[None, Some(2), Some(3)]);
+        self.zones = pick(skip(rng), &[None, Some(2), Some(3)]);
         self.feed_bytes = pick(rng, &[2000, usize::MAX, usize::MAX]);
     }
 
@@ -179,7 +186,7 @@ impl RunConfig {
         (self.is_cramped, self.has_cheap_calls) = (true, true);
         self.settings.unsaved_time = Duration::from_secs(2);
         self.settings.shard_record_bytes = pick(rng, &[200, 1000]);
-        self.settings.inline_output_bytes = pick(rng, &[0, 0, 600]);
+        skip(rng);
     }
 
     /// Now and then enough for the exchange's grid, which costs as much as dozens of other seeds.

@@ -89,7 +89,7 @@ mod tests {
                     damages_redos: false,
                     work_factor: 1,
                     fault_period: Duration::ZERO,
-                    settings: Settings { inline_output_bytes: 0, ..Settings::default() },
+                    settings: Settings::default(),
                     ..world.config.clone()
                 };
                 world.size.set(WORKERS);

@@ -465,6 +465,24 @@ fn a_few_seeds_redo_what_was_recorded_in_pieces() {
 }
 
 #[test]
+fn cuts_whose_parts_are_late_lost_or_repeated_keep_every_promise() {
+    let survey = survey_of(epochwright_sim::parts, 0..60, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    for fault in [
+        "parts that were late",
+        "parts that were lost",
+        "parts that were repeated",
+        "cuts that were completed after their view",
+        "complete cuts that the leader failed to append",
+        "leaders that were replaced between parts",
+        "leaders that were replaced before their answer",
+        "reads of attachments",
+    ] {
+        assert!(survey.counts.get(fault) >= Some(&10), "{fault}: {:#?}", survey.counts);
+    }
+}
+
+#[test]
 fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
     let survey = survey_of(epochwright_sim::cramped, 0..270, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);

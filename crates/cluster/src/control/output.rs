@@ -22,6 +22,7 @@ pub(crate) type Place = (u16, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Output {
+    /// Only earlier releases wrote this.
     #[serde(rename = "_0")]
     Inline(Bytes),
     /// It is compressed, and divided into records of the input log.

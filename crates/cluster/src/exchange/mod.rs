@@ -26,6 +26,7 @@ use epochwright_engine::{PeerBatch, WorkerIndex};
 
 pub use frame::{Frame, Hop, MessageBatch, StepId};
 pub(crate) use mailbox::Mailbox;
+pub(crate) use routes::Gathering;
 pub use routes::Routes;
 
 use crate::{Position, Wait};

@@ -5,6 +5,8 @@
 //! is its own hub, and a few hubs form a grid of one row, so most clusters skip some of the four
 //! hops.
 
+use std::ops::Range;
+
 use epochwright_engine::WorkerIndex;
 
 use super::Hop;
@@ -28,9 +30,19 @@ pub struct Routes {
     /// The worker index of each hub, in ascending order.
     hubs: Vec<WorkerIndex>,
     grid: Grid,
+    has_network: bool,
     /// By hop, and in ascending order.
     receivers: [Vec<WorkerIndex>; 4],
     senders: [Vec<WorkerIndex>; 4],
+}
+
+/// The members whose reports make up one part of each cut. The first of them sends it to the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Gathering {
+    pub(crate) members: Range<WorkerIndex>,
+    /// The part's place among all `count`.
+    pub(crate) number: u16,
+    pub(crate) count: u16,
 }
 
 /// Filled row by row. The last row may be short, and then borrows the relays that it lacks from
@@ -87,7 +99,7 @@ impl Routes {
             let hub = || vec![hubs[here]];
             ([hub(), vec![], vec![], vec![]], [vec![], vec![], vec![], hub()])
         };
-        Self { me, hub_of, hubs, grid, receivers, senders }
+        Self { me, hub_of, hubs, grid, has_network, receivers, senders }
     }
 
     /// All that this worker sends to or hears from, in order. The relation is symmetric.
@@ -106,6 +118,20 @@ impl Routes {
     /// The others whose hub this worker is.
     pub(crate) fn spokes(&self) -> &[WorkerIndex] {
         self.receivers(Hop::FromHub)
+    }
+
+    /// This worker's hub and its spokes, or all members if they share one machine.
+    pub(crate) fn gathering(&self) -> Gathering {
+        let (firsts, number) = match self.has_network {
+            true => (&self.hubs[..], self.hub_of[usize::from(self.me)]),
+            false => (&self.hubs[..1], 0),
+        };
+        let end = firsts.get(number + 1).copied().unwrap_or(self.hub_of.len() as WorkerIndex);
+        Gathering {
+            members: firsts[number]..end,
+            number: number as u16,
+            count: firsts.len() as u16,
+        }
     }
 
     /// The first neighbour on the route to `to`, or `None` if `to` is this worker.

@@ -16,9 +16,9 @@ pub enum Wait {
     Nothing,
     /// Frames of this hop. `from` has the first and the last of the peers whose frames are missing.
     Frames { at: Position, from: [WorkerIndex; 2] },
-    /// Worker 0 lacks a member's report for this epoch's cut.
+    /// It lacks a member's report for its machine's part of this epoch's cut.
     Report { epoch: Epoch, from: WorkerIndex },
-    /// Worker 0 has appended this epoch's cut, and has not read it back.
+    /// The log's leader has not taken its machine's part of this epoch's cut.
     Append(Epoch),
     /// The log has taken only so many pieces of this worker's output of this epoch.
     Output { epoch: Epoch, appended: usize },

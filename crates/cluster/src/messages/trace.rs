@@ -39,7 +39,7 @@ pub enum TraceRecord {
         epoch: Epoch,
         runs: u64,
     },
-    /// The epoch's cut is queued for the log.
+    /// Its machine's part of the epoch's cut is queued for the log.
     Cut(Epoch),
     /// The cut of the oldest epoch that awaited one has been read. That epoch was applied so many
     /// microseconds ago.

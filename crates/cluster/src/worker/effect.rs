@@ -6,9 +6,9 @@
 //! or are cancelled.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
+use epochwright_assembly::Part;
 use epochwright_engine::{
     Absent, Changes, Epoch, EventChunk, GatewayId, Partition, PartitionId, ReplyLookup,
     SchemaHistory, Secret, Topic, WorkerIndex,
@@ -27,17 +27,15 @@ pub enum Effect {
         from: u64,
         slowly: bool,
     },
-    /// Append a cut, or a planned view, to the control log.
+    /// Append a record to the control log, once. The outcome is not told.
     Append {
         view: ViewNumber,
-        attempt: u32,
-        /// Its epoch, if it is a cut.
-        cut: Option<Epoch>,
-        /// That epoch may have started calls or timers, so a log that is nearly full may refuse it.
-        is_work: bool,
         record: Bytes,
-        /// The parts of what is to be stored with the record, or not at all. Readers do not get it.
-        attachment: Vec<Bytes>,
+    },
+    /// Give the log's leader this machine's part of a cut, once.
+    AppendPart {
+        part: Part,
+        round: u32,
     },
     /// Read the attachments of these records of the control log.
     ReadAttachments {
@@ -184,5 +182,4 @@ pub struct PieceAppend {
     pub view: ViewNumber,
     pub(super) epoch: Epoch,
     pub(super) index: usize,
-    pub(super) began: Duration,
 }

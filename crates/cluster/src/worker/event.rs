@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochwright_assembly::{CutName, Receipt};
 use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
 use super::{LoadTicket, Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pressure};
@@ -28,12 +29,13 @@ pub enum Event {
     /// A trim overtook the reader, which has ended.
     ControlTrimmed,
     ControlDamaged(String),
-    /// The append may or may not have happened. One that succeeds needs no event.
-    AppendFailed {
-        view: ViewNumber,
-        attempt: u32,
+    /// Without a receipt, the part may or may not have reached the leader.
+    PartAnswered {
+        cut: CutName,
+        round: u32,
+        receipt: Option<Receipt>,
     },
-    /// The log has no room for the cut or an output of an epoch that has started work.
+    /// The log has no room for a piece of an output of an epoch that has started work.
     WorkRefused {
         view: ViewNumber,
     },

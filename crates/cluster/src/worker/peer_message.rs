@@ -1,11 +1,12 @@
 //! A message from one worker to another outside the steps. It may be lost, which only costs time.
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Malformed, WorkerIndex};
+use epochwright_engine::{Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::keeper::KeeperReport;
-use crate::{InputRecord, Output, ViewNumber};
+use crate::ViewNumber;
+use crate::control::encoding::parts::Label;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -20,31 +21,21 @@ pub struct PeerMessage {
 pub(super) enum Payload {
     /// From a hub to its spokes: the control log has this record.
     Control { offset: u64, bytes: Bytes },
-    /// From members to worker 0, by way of hubs: what the cuts need.
-    Logged { view: ViewNumber, inputs: Vec<Logged>, outputs: Vec<Recorded> },
+    /// From members to the one that sends their part of each cut.
+    Reports { view: ViewNumber, reports: Vec<Report> },
     /// From a member that owns nothing, by its place in the home view, to worker 0.
     Kept { view: ViewNumber, from: WorkerIndex, report: KeeperReport },
 }
 
-/// What one shard gave one epoch.
+/// What one member adds to one epoch's cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Logged {
-    pub(crate) epoch: Epoch,
-    pub(crate) shard: u16,
-    pub(crate) records: Vec<InputRecord>,
-    /// Every record before this offset has run, in that epoch or an earlier one.
-    pub(crate) end: u64,
-}
-
-/// One worker's report for one epoch's cut.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Recorded {
-    pub(crate) epoch: Epoch,
+pub(crate) struct Report {
     pub(crate) worker: WorkerIndex,
-    /// `None` if it wrote nothing.
-    pub(crate) output: Option<Output>,
-    /// Its bytes, if it is to be attached.
-    pub(crate) attachment: Option<Bytes>,
+    /// It may have started calls or timers.
+    pub(crate) is_work: bool,
+    pub(crate) label: Label,
+    /// Its output, if the label says that it is attached.
+    pub(crate) attachment: Bytes,
 }
 
 impl PeerMessage {

@@ -59,7 +59,8 @@ impl Runner for World {
             ("start", names) => {
                 let version = arguments.lookup_parse("version")?.unwrap_or("1".to_owned());
                 let stride = arguments.lookup_parse("stride")?.unwrap_or(1);
-                let record_bytes = arguments.lookup_parse("record")?.unwrap_or(usize::MAX);
+                let record_bytes = arguments.lookup_parse("record")?;
+                self.max_cut_bytes = record_bytes;
                 let settings = Settings {
                     idle_epoch_gap: Duration::from_secs(10),
                     unconfirmed_epochs: 3,
@@ -72,10 +73,8 @@ impl Runner for World {
                     state_bytes: arguments
                         .lookup_parse("state")?
                         .unwrap_or(Settings::default().state_bytes),
-                    record_bytes,
-                    shard_record_bytes: record_bytes,
-                    inline_output_bytes: arguments.lookup_parse("inline")?.unwrap_or(4000),
-                    attached_output_bytes: arguments.lookup_parse("attached")?.unwrap_or(0),
+                    shard_record_bytes: record_bytes.unwrap_or(usize::MAX),
+                    attached_output_bytes: arguments.lookup_parse("attached")?.unwrap_or(4000),
                     first_recorded_epoch: arguments.lookup_parse("record-from")?.unwrap_or(0),
                     accept_replay_through: arguments.lookup_parse("accept-through")?,
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
@@ -134,6 +133,7 @@ impl Runner for World {
             ("log-space", ["short"]) => self.report_log_space(LogSpace::Short),
             ("log-space", ["spent"]) => self.report_log_space(LogSpace::Spent),
             ("refuse-work", []) => self.refuse_work(),
+            ("new-leader", []) => self.leader = None,
             ("lose-held", []) => self.lose_held(),
             ("break", [one, other]) => self.set_link(one, other, false),
             ("heal", [one, other]) => self.set_link(one, other, true),
@@ -187,7 +187,8 @@ scenarios! {
     failure_during_recovery
     outputs_in_shards
     attached_outputs
-    lost_attachment
+    lost_reports
+    parts_of_a_cut
     all_workers_lost
     standbys
     standby_too_large

@@ -6,8 +6,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochwright_assembly::Part;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -16,59 +19,94 @@ use super::folder::Identity;
 use super::packing::pack;
 use super::wire::{self, Action, Incoming, Outgoing, Remote, Request};
 use crate::tuning::TUNING;
-use crate::{LogError, MAX_RECORD_BYTES, Offset, Rank, Stream};
+use crate::{LogError, Offset, PartOutcome, Rank, Stream};
 
-struct Waiter {
-    rank: Rank,
-    /// How far the caller has read the control log.
-    read: Offset,
+/// A message that adds to a stream.
+pub(super) trait Addition: Serialize + Send + Sync + Sized + 'static {
+    const ACTION: Action;
+    type Outcome: DeserializeOwned + Send;
+
+    fn bytes(&self) -> usize;
+
+    /// The last record that this shows to be stored.
+    fn offset(outcome: &Self::Outcome) -> Option<Offset>;
+
+    /// What is sent in its place to a shard.
+    fn packed(self, _is_replicated: bool) -> Self {
+        self
+    }
+}
+
+/// A record, with its rank and how far its sender has read the control log.
+pub(super) type RankedRecord = (Rank, Offset, Bytes);
+
+impl Addition for RankedRecord {
+    const ACTION: Action = Action::Append;
+    type Outcome = Offset;
+
+    fn bytes(&self) -> usize {
+        self.2.len()
+    }
+
+    fn offset(outcome: &Offset) -> Option<Offset> {
+        Some(*outcome)
+    }
+
+    fn packed(self, is_replicated: bool) -> Self {
+        (self.0, self.1, pack(self.2, is_replicated))
+    }
+}
+
+impl Addition for (Part, Offset) {
+    const ACTION: Action = Action::AppendParts;
+    type Outcome = PartOutcome;
+
+    fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    fn offset(outcome: &PartOutcome) -> Option<Offset> {
+        outcome.stored.last().map(|(_, offset)| *offset)
+    }
+}
+
+struct Waiter<A: Addition> {
     deadline: Instant,
-    outcome: oneshot::Sender<Result<Offset, LogError>>,
+    outcome: oneshot::Sender<Result<A::Outcome, LogError>>,
     _permit: OwnedSemaphorePermit,
 }
 
-type Queue = mpsc::UnboundedReceiver<(Bytes, Waiter)>;
+type Queue<A> = mpsc::UnboundedReceiver<(A, Waiter<A>)>;
 
-pub(super) struct Appender {
-    queue: mpsc::UnboundedSender<(Bytes, Waiter)>,
+pub(super) struct Appender<A: Addition> {
+    queue: mpsc::UnboundedSender<(A, Waiter<A>)>,
     /// Bounds the bytes that are queued or in flight.
     permits: Arc<Semaphore>,
 }
 
-impl Appender {
+impl<A: Addition> Appender<A> {
     /// Connects only once there is something to append.
     pub(super) fn start(
         runtime: &Handle,
         server: Remote,
         identity: Identity,
         stream: Stream,
-    ) -> Appender {
+    ) -> Self {
         let (queue, appends) = mpsc::unbounded_channel();
         runtime.spawn(async move { run(&server, identity, stream, appends).await });
         Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)) }
     }
 
-    pub(super) fn append(
-        &self,
-        rank: Rank,
-        record: Bytes,
-        read: Offset,
-    ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
+    pub(super) fn append(&self, record: A) -> BoxFuture<'static, Result<A::Outcome, LogError>> {
         let (outcome, receiver) = oneshot::channel();
         match self
             .permits
             .clone()
-            .try_acquire_many_owned((record.len() + TUNING.embedded.append_overhead_bytes) as u32)
+            .try_acquire_many_owned((record.bytes() + TUNING.embedded.append_overhead_bytes) as u32)
         {
             Ok(permits) => {
-                let waiter = Waiter {
-                    rank,
-                    read,
-                    deadline: Instant::now() + TUNING.timeout,
-                    outcome,
-                    _permit: permits,
-                };
+                let waiter =
+                    Waiter { deadline: Instant::now() + TUNING.timeout, outcome, _permit: permits };
                 let _ = self.queue.send((record, waiter));
             }
             Err(_) => {
@@ -79,8 +117,13 @@ impl Appender {
     }
 }
 
-async fn run(server: &Remote, identity: Identity, stream: Stream, mut queue: Queue) {
-    let request = Request::Use(identity, stream, Action::Append);
+async fn run<A: Addition>(
+    server: &Remote,
+    identity: Identity,
+    stream: Stream,
+    mut queue: Queue<A>,
+) {
+    let request = Request::Use(identity, stream, A::ACTION);
     while let Some((record, waiter)) = queue.recv().await {
         let mut cause = LogError::unavailable("the server does not answer");
         let connection = loop {
@@ -97,11 +140,11 @@ async fn run(server: &Remote, identity: Identity, stream: Stream, mut queue: Que
         };
         match connection {
             Ok((connection, run)) => {
-                let confirm = |offset: &Offset| server.seen.record(stream, *offset, run);
+                let confirm = |offset| server.seen.record(stream, offset, run);
                 let is_replicated = !server.servers.borrow().replicas.is_empty();
-                let pack = |record| match stream {
+                let pack = |record: A| match stream {
                     Stream::Control => record,
-                    Stream::Shard(_) => pack(record, is_replicated),
+                    Stream::Shard(_) => record.packed(is_replicated),
                 };
                 pipeline(connection, (record, waiter), &mut queue, pack, confirm).await
             }
@@ -111,21 +154,20 @@ async fn run(server: &Remote, identity: Identity, stream: Stream, mut queue: Que
 }
 
 /// Uses one connection until it breaks or times out. Dropping a waiter fails its append.
-async fn pipeline(
+async fn pipeline<A: Addition>(
     (mut incoming, mut outgoing): (Incoming, Outgoing),
-    first: (Bytes, Waiter),
-    queue: &mut Queue,
-    pack: impl Fn(Bytes) -> Bytes,
-    confirm: impl Fn(&Offset),
+    first: (A, Waiter<A>),
+    queue: &mut Queue<A>,
+    pack: impl Fn(A) -> A,
+    confirm: impl Fn(Offset),
 ) {
-    let (sent, mut in_flight) = mpsc::unbounded_channel::<Waiter>();
+    let (sent, mut in_flight) = mpsc::unbounded_channel::<Waiter<A>>();
     let outgoing = &mut outgoing;
     let send = async move {
         let mut next = Some(first);
         while let Some((record, waiter)) = next {
-            let Waiter { rank, read, .. } = waiter;
             let _ = sent.send(waiter);
-            outgoing.send(&(rank, read, pack(record))).await?;
+            outgoing.send(&pack(record)).await?;
             next = queue.recv().await;
         }
         Ok(())
@@ -136,12 +178,13 @@ async fn pipeline(
             let waiter = tokio::select! {
                 biased;
                 waiter = in_flight.recv() => waiter,
-                answer = incoming.answer::<Offset>() => return answer.map(drop),
+                answer = incoming.answer::<A::Outcome>() => return answer.map(drop),
             };
             let Some(waiter) = waiter else { return Ok(()) };
             let answer = timeout_at(waiter.deadline, incoming.receive()).await;
-            let outcome: Result<Offset, LogError> = answer.map_err(LogError::unavailable)??;
-            let _ = waiter.outcome.send(outcome.inspect(&confirm));
+            let outcome: Result<A::Outcome, LogError> = answer.map_err(LogError::unavailable)??;
+            outcome.iter().filter_map(A::offset).for_each(&confirm);
+            let _ = waiter.outcome.send(outcome);
         }
     };
     if let Err(error) = tokio::try_join!(send, receive) {

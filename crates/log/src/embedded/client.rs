@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_assembly::{Part, Receipt};
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use super::appender::Appender;
+use super::appender::{Appender, RankedRecord};
 use super::filler::FillClient;
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
@@ -26,12 +27,17 @@ use crate::address::AttemptError;
 use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
-use crate::{Filler, Log, LogError, Offset, Rank, Record, ReplicaStatus, Space, Stream, Topics};
+use crate::{
+    Filler, Log, LogError, MAX_RECORD_BYTES, Offset, PartOutcome, Rank, Record, ReplicaStatus,
+    Space, Stream, Topics,
+};
 
 struct Client {
     server: Remote,
     identity: Identity,
-    appenders: BTreeMap<Stream, Appender>,
+    appenders: BTreeMap<Stream, Appender<RankedRecord>>,
+    /// Parts have their own connection, so that no other control record waits behind them.
+    parts: Appender<(Part, Offset)>,
     topics: Arc<TopicClient>,
     filler: FillClient,
     runtime: Handle,
@@ -47,9 +53,10 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
     let appenders = Stream::all(identity.shards)
         .map(|stream| (stream, Appender::start(&runtime, server.clone(), identity, stream)))
         .collect();
+    let parts = Appender::start(&runtime, server.clone(), identity, Stream::Control);
     let topics = Arc::new(TopicClient::new(server.clone(), identity));
     let filler = FillClient { server: server.clone(), identity };
-    Ok(Arc::new(Client { server, identity, appenders, topics, filler, runtime }))
+    Ok(Arc::new(Client { server, identity, appenders, parts, topics, filler, runtime }))
 }
 
 impl Client {
@@ -96,7 +103,21 @@ impl Log for Client {
         record: Bytes,
         read: Offset,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        self.appenders[&stream].append(rank, record, read)
+        assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
+        self.appenders[&stream].append((rank, read, record))
+    }
+
+    fn append_part(
+        &self,
+        part: Part,
+        read: Offset,
+    ) -> BoxFuture<'static, Result<PartOutcome, LogError>> {
+        if part.bytes() > MAX_RECORD_BYTES {
+            return Box::pin(async {
+                Ok(PartOutcome { receipt: Receipt::Refused, stored: Vec::new() })
+            });
+        }
+        self.parts.append((part, read))
     }
 
     fn watch_space(&self) -> BoxStream<'static, Space> {

@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::cuts::Cuts;
 use super::room::{Gauge, Room};
 use super::service::{Appended, Channel, Form, Service};
 use super::stale_copy::Starts;
@@ -23,12 +24,14 @@ pub(super) struct Lone {
     pub(super) store: Arc<Store>,
     starts: Starts,
     room: Gauge,
+    cuts: Cuts,
 }
 
 impl Lone {
     pub(super) fn new(store: Store) -> Lone {
         let starts = Starts::add(&store.folder.file("starts"), store.stream_ends());
-        Lone { room: Gauge::new(Room::measure(&store.folder)), store: Arc::new(store), starts }
+        let room = Gauge::new(Room::measure(&store.folder));
+        Lone { store: Arc::new(store), starts, room, cuts: Cuts::default() }
     }
 
     pub(super) async fn watch_room(self: Arc<Self>) {
@@ -51,6 +54,10 @@ impl Service for Lone {
 
     fn room(&self) -> &Gauge {
         &self.room
+    }
+
+    fn cuts(&self) -> &Cuts {
+        &self.cuts
     }
 
     fn end(&self) -> CancellationToken {

@@ -18,6 +18,7 @@
 
 mod appender;
 mod client;
+mod cuts;
 mod end_note;
 mod filler;
 mod folder;

@@ -6,10 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_link::Links;
 use futures::StreamExt;
+use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 
+use super::cuts::add_part;
 use super::folder::Identity;
 use super::lone::Lone;
 use super::replica::Replica;
@@ -216,7 +220,14 @@ async fn act(
 ) -> Result<(), LogError> {
     let (channel, outgoing) = (Channel::Stream(stream), &mut connection.1);
     match action {
-        Action::Append => take_appends(&*service, &channel, connection).await,
+        Action::Append => {
+            let append =
+                |(rank, read, record)| service.append_as(rank, &channel, vec![record], read);
+            take_appends(connection, append).await
+        }
+        Action::AppendParts => {
+            take_appends(connection, |(part, read)| add_part(&*service, part, read)).await
+        }
         Action::Read { from } | Action::ReadWhole { from } => {
             let is_bare = stream == Stream::Control && matches!(action, Action::Read { .. });
             let form = if is_bare { Form::Bare } else { Form::Whole };
@@ -240,16 +251,18 @@ async fn act(
     }
 }
 
-async fn take_appends(
-    service: &dyn Service,
-    channel: &Channel,
+/// Has `queue` take each message, and answers with their outcomes in order.
+async fn take_appends<M: DeserializeOwned, T: Serialize, Queued>(
     (incoming, outgoing): &mut Connection,
-) -> Result<(), LogError> {
+    queue: impl Fn(M) -> Queued,
+) -> Result<(), LogError>
+where
+    Queued: Future<Output = Result<BoxFuture<'static, Result<T, LogError>>, LogError>>,
+{
     let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
     let receive = async {
         loop {
-            let (rank, read, record) = incoming.receive().await?;
-            let outcome = service.append_as(rank, channel, vec![record], read).await?;
+            let outcome = queue(incoming.receive().await?).await?;
             if unanswered.send(outcome).await.is_err() {
                 return Ok(());
             }

@@ -10,6 +10,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+use super::cuts::Cuts;
 use super::room::Gauge;
 use super::stale_copy::Starts;
 use super::topics::Replicas;
@@ -41,6 +42,8 @@ pub(super) trait Service: Send + Sync {
 
     fn room(&self) -> &Gauge;
 
+    fn cuts(&self) -> &Cuts;
+
     /// It is cancelled when the run is over.
     fn end(&self) -> CancellationToken;
 
@@ -50,8 +53,16 @@ pub(super) trait Service: Send + Sync {
     /// Waits for room, and queues records that are stored together or not at all. Makes a new topic.
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError>;
 
-    /// The same, unless the disks have no room for this rank, or the control log has been trimmed beyond
-    /// what the sender has `read`.
+    /// Accounts for an append. Fails if the disks have no room for this rank, or the control log has been
+    /// trimmed beyond what the sender has `read`.
+    fn admit(&self, rank: Rank, bytes: usize, read: Offset) -> Result<(), LogError> {
+        match read < self.control_start()? {
+            true => Err(LogError::unavailable("this worker may have been evicted")),
+            false => self.room().take(rank, bytes as u64),
+        }
+    }
+
+    /// Appends the records if they are [admitted](Self::admit).
     async fn append_as(
         &self,
         rank: Rank,
@@ -59,11 +70,7 @@ pub(super) trait Service: Send + Sync {
         records: Vec<Bytes>,
         read: Offset,
     ) -> Result<Appended, LogError> {
-        let admitted = match read < self.control_start()? {
-            true => Err(LogError::unavailable("this worker may have been evicted")),
-            false => self.room().take(rank, records.iter().map(|it| it.len() as u64).sum()),
-        };
-        match admitted {
+        match self.admit(rank, records.iter().map(Bytes::len).sum(), read) {
             Ok(()) => self.append(channel, records).await,
             Err(refusal) => Ok(Box::pin(async { Err(refusal) })),
         }

@@ -60,6 +60,9 @@ pub(super) enum Action {
     ReadWhole { from: Offset },
     /// Answered with the log's [`Space`](crate::Space), without end.
     WatchSpace,
+    /// Any number of parts of cuts follow, each with how far its sender has read the control log. Each is
+    /// answered with its [outcome](crate::PartOutcome), in order.
+    AppendParts,
 }
 
 pub(super) type Bounds = Range<Offset>;

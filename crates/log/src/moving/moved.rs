@@ -13,8 +13,8 @@ use futures::{FutureExt, StreamExt};
 use super::Filler;
 use super::notes::{Origin, Part, TopicOrigin};
 use crate::{
-    DEFAULT_RETENTION, Log, LogError, Message, Offset, Rank, Record, ReplicaStatus, Space, Start,
-    Stream, TopicRecords, Topics,
+    DEFAULT_RETENTION, Log, LogError, Message, Offset, PartOutcome, Rank, Record, ReplicaStatus,
+    Space, Start, Stream, TopicRecords, Topics,
 };
 
 pub(super) struct Moved {
@@ -101,6 +101,19 @@ impl Log for Moved {
             .append_as(rank, stream, record, read)
             .map(move |offset| Ok(offset? + first))
             .boxed()
+    }
+
+    fn append_part(
+        &self,
+        part: crate::Part,
+        read: Offset,
+    ) -> BoxFuture<'static, Result<PartOutcome, LogError>> {
+        let first = self.first(Stream::Control);
+        let shift = move |mut outcome: PartOutcome| {
+            outcome.stored.iter_mut().for_each(|(_, offset)| *offset += first);
+            outcome
+        };
+        self.log.append_part(part, read.saturating_sub(first)).map(move |it| it.map(shift)).boxed()
     }
 
     fn watch_space(&self) -> BoxStream<'static, Space> {

@@ -2,6 +2,7 @@
 
 mod bad_machine;
 mod conformance;
+mod cuts;
 mod embedded;
 mod embedded_process;
 mod erasure;

@@ -94,8 +94,7 @@ impl WorkerArgs {
     pub(super) fn settings(&self) -> Settings {
         let mut settings =
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
-        settings.record_bytes =
-            epochwright_log::MAX_RECORD_BYTES - epochwright_log::ATTACHMENT_HEADER_BYTES;
+        settings.attached_output_bytes = epochwright_log::MAX_RECORD_BYTES / 2;
         settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
         settings.keeps_standbys = !self.no_standbys;
         settings.store_bytes = self.store_limit.map(|mib| u64::from(mib) << 20);

@@ -84,7 +84,7 @@ impl Tracer {
             &Effect::Send(PeerFrame { step, from, to, .. }) => {
                 Some(TraceRecord::Sent { step, from, to })
             }
-            Effect::Append { cut, .. } => cut.map(TraceRecord::Cut),
+            Effect::AppendPart { part, .. } => Some(TraceRecord::Cut(part.cut.epoch)),
             Effect::Observe(Observation::Began { epoch, .. }) => Some(TraceRecord::Began(*epoch)),
             Effect::Observe(Observation::Step { step, .. }) => Some(TraceRecord::Delivered(*step)),
             Effect::Observe(Observation::Epoch { epoch, stats, .. }) => {

@@ -7,9 +7,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, Observation, PeerFrame, Worker};
-use epochwright_cluster::{Activity, ControlRecord, EngineState, ViewNumber};
+use epochwright_cluster::{Activity, EngineState, ViewNumber};
 use epochwright_engine::Engine;
 use epochwright_engine::testing::SeededRng;
 use futures::StreamExt;
@@ -39,8 +38,6 @@ pub(super) struct Driver {
     subscriptions: BTreeMap<u64, Rc<Scope>>,
     /// The last view in which this worker read outputs from the log.
     read_pieces_in: ViewNumber,
-    /// What this worker last appended to the control log.
-    last_record: Bytes,
 }
 
 impl Driver {
@@ -75,7 +72,6 @@ impl Driver {
             paused_shards: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
             read_pieces_in: 0,
-            last_record: Bytes::new(),
             host,
         }
     }
@@ -164,16 +160,11 @@ impl Driver {
                 self.control_reader.renew();
                 host.spawn(&self.control_reader, |host| follow_control(host, from, slowly));
             }
-            Effect::Append { view, attempt, record, cut, attachment, .. } => {
-                let before = std::mem::replace(&mut self.last_record, record.clone());
-                if cut.is_none() {
-                    check_handover(host, &before, &record);
-                }
-                let append = world.append_with(node, Stream::Control, record, attachment);
+            Effect::Append { record, .. } => drop(world.append(node, Stream::Control, record)),
+            Effect::AppendPart { part, round } => {
+                let (cut, answer) = (part.cut, world.append_part(node, part));
                 host.spawn(&host.process.scope, async move |host| {
-                    if append.await.is_none() {
-                        host.tell(Event::AppendFailed { view, attempt });
-                    }
+                    host.tell(Event::PartAnswered { cut, round, receipt: answer.await });
                 });
             }
             Effect::ReadShard { view, shard, from } => {
@@ -331,16 +322,6 @@ impl Driver {
             }
             Effect::Observe(_) => {}
         }
-    }
-}
-
-/// A worker may append another version's view only behind a quiesced cut.
-fn check_handover(Host { world, process }: &Host, before: &[u8], record: &[u8]) {
-    if let Ok(ControlRecord::View(next)) = ControlRecord::decode(record)
-        && next.version() != process.member.version
-        && !matches!(ControlRecord::decode(before), Ok(ControlRecord::Cut(cut)) if cut.quiesced)
-    {
-        world.fail(format!("view {} is handed over before the members have quiesced", next.number));
     }
 }
 

@@ -17,6 +17,7 @@ mod log_lines;
 mod maps;
 mod outputs;
 mod owners;
+mod parts;
 mod predictions;
 mod protocol;
 mod recovery;
@@ -39,6 +40,7 @@ pub(super) const AREAS: &[Area] = &[
     checkpoints::AREA,
     recovery::AREA,
     outputs::AREA,
+    parts::AREA,
     large_values::AREA,
     standbys::AREA,
     owners::AREA,

@@ -11,12 +11,8 @@ pub(super) const AREA: Area = Area {
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
-        bug: "a cut does not wait for the last member's output",
-        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "(0..self.workers).find(lacks)", "(0..self.workers - 1).find(lacks)")],
-    },
-    Mutant {
-        bug: "a cut that is appended again lacks its attachment",
-        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "push_back((epoch, is_work, record, attachment))", "push_back((epoch, is_work, record, Vec::new()))")],
+        bug: "a report does not wait for the last piece of its output",
+        edits: &[("cluster/src/worker/epoch/recorder.rs", "pieces.iter().map(Piece::place).collect::<Option<_>>()?", "pieces.iter().map(|it| it.place().or(pieces[0].place())).collect::<Option<_>>()?")],
     },
     Mutant {
         bug: "nobody reads the attachment of a round's last cut",

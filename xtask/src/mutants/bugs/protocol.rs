@@ -44,8 +44,8 @@ const MUTANTS: &[Mutant] = &[
         )],
     },
     Mutant {
-        bug: "a cut does not wait for its input to be in the log",
-        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "shards.iter().find(", "shards.iter().take(1).find(")],
+        bug: "a cut names input that is not in the log yet",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "Some(offset) => InputRecord::At(offset, batch.part()),", "Some(offset) => InputRecord::At(offset + 1, batch.part()),")],
     },
     Mutant {
         bug: "any record from the log is taken for the one that was previewed",
@@ -77,7 +77,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a failed append is never repeated",
-        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "if attempt == self.attempt", "if false")],
+        edits: &[("cluster/src/worker/epoch/part_writer.rs", "*state = State::Unsent", "*state = State::Sent")],
     },
     Mutant {
         bug: "only the last step is sent again on a new link",

@@ -12,11 +12,19 @@ pub(super) const AREA: Area = Area {
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
-        bug: "a reader's lost report is never sent again",
-        edits: &[("cluster/src/worker/epoch/input_reader.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
+        bug: "a lost report is never repeated",
+        edits: &[("cluster/src/worker/epoch/recorder.rs", "self.reported.iter().take(SHARES_AHEAD)", "self.reported.iter().take(0)")],
     },
     Mutant {
-        bug: "a lost report with an attachment is never repeated",
-        edits: &[("cluster/src/worker/epoch/recorder.rs", "Some(_) => REPEATED_REPORTS / 2", "Some(_) => 0")],
+        bug: "a new leader does not say that it lacks earlier parts",
+        edits: &[("assembly/src/lib.rs", "if has_earlier {", "if has_earlier || true {")],
+    },
+    Mutant {
+        bug: "nobody finds out that a new leader lacks the last epoch's parts",
+        edits: &[("cluster/src/worker/epoch/part_writer.rs", "has_all.then_some(", "(has_all && false).then_some(")],
+    },
+    Mutant {
+        bug: "a log that keeps failing is sent every part each time",
+        edits: &[("cluster/src/worker/epoch/part_writer.rs", "*oldest != State::Taken => 1", "*oldest != State::Taken => 100")],
     },
 ];

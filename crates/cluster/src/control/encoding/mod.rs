@@ -4,6 +4,8 @@
 //! record = format: u8, the features that it requires (postcard), the record (postbag), CRC-32 of those
 //! ```
 //!
+//! A cut that workers append is such a record inside another, which has their [`parts`].
+//!
 //! Postbag stores each field and variant under its serde name, with its length. The names `_0` to
 //! `_59` take one byte, so they are used for whatever is in every cut or is repeated many times.
 //!
@@ -28,6 +30,8 @@
 
 #[cfg(postbag_fast_compile)]
 compile_error!("remove `--cfg postbag_fast_compile`, with which control records would be misread");
+
+pub(crate) mod parts;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -73,17 +77,13 @@ impl ControlRecord {
         let used = FEATURES.iter().filter(|(_, is_used)| is_used(self));
         let header = (FORMAT, Vec::from_iter(used.map(|(name, _)| name)));
         let header = postcard::to_extend(&header, Vec::with_capacity(256));
-        let mut bytes = extend(header.expect("a vector takes any write"), self);
-        bytes.extend(crc_fast::crc32_iso_hdlc(&bytes).to_le_bytes());
-        bytes
+        with_checksum(extend(header.expect("a vector takes any write"), self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, UnreadableRecord> {
-        let (body, checksum) = bytes.split_last_chunk().ok_or(UnreadableRecord::Damaged)?;
-        if crc_fast::crc32_iso_hdlc(body) != u32::from_le_bytes(*checksum) {
-            return Err(UnreadableRecord::Damaged);
-        }
+        let body = checked(bytes)?;
         let mut record = match body {
+            [parts::FORMAT, body @ ..] => return parts::decode_cut(body).map(Self::Cut),
             [FORMAT, body @ ..] => decode(after_known_features(body)?)?,
             [legacy::FORMAT, body @ ..] => decode(&legacy::translate_record(body)?)?,
             [format, ..] => return Err(UnreadableRecord::Unknown(format!("format {format}"))),
@@ -129,6 +129,18 @@ impl RestorePoint {
         let (point, rest) = legacy::translate_restore_point(bytes)?;
         Ok((decode(&point)?, rest))
     }
+}
+
+fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(crc_fast::crc32_iso_hdlc(&bytes).to_le_bytes());
+    bytes
+}
+
+/// The reverse of [`with_checksum`].
+fn checked(bytes: &[u8]) -> Result<&[u8], UnreadableRecord> {
+    let (body, checksum) = bytes.split_last_chunk().ok_or(UnreadableRecord::Damaged)?;
+    let is_sound = crc_fast::crc32_iso_hdlc(body) == u32::from_le_bytes(*checksum);
+    is_sound.then_some(body).ok_or(UnreadableRecord::Damaged)
 }
 
 fn after_known_features(bytes: &[u8]) -> Result<&[u8], UnreadableRecord> {

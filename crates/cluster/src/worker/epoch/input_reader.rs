@@ -2,7 +2,7 @@
 //!
 //! An epoch takes records from the log, and [`Preview`]s of records that are still being appended,
 //! so the append and the epoch overlap. Once the reader has found all of an epoch's records in its
-//! shard, it reports their offsets to worker 0, which needs them for the cut.
+//! shard, it [reports](super::recorder) their offsets for the cut.
 //!
 //! - A cut either names a record that is in the log or contains it, so nothing is answered before
 //!   its input is durable.
@@ -15,15 +15,14 @@
 //!   would then wait. So the reader reports a late record in full, and the cut contains it. If it
 //!   reaches the shard after all, it is treated as a repeat.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Batch, Epoch, Refusals, WorkerIndex};
 
 use super::shard::Shard;
+use crate::control::encoding::parts::Label;
 use crate::overload::{EpochSizer, Usage};
-use crate::worker::peer_message::Logged;
 use crate::worker::{Context, Effect, Halt, Wake};
 use crate::{Cut, Preview, View, Wait, shard_reader};
 
@@ -35,10 +34,6 @@ pub(crate) struct InputReader {
     shards: Vec<Shard>,
     /// This worker's part of the running epoch, or of the last.
     pub(crate) usage: Usage,
-    /// The reports for epochs whose cuts have not been accepted yet.
-    reports: VecDeque<Logged>,
-    /// When to send the reports again, since a message may be lost.
-    report_at: Duration,
 }
 
 /// Those of the shards, with their offsets, that `me` reads in `view`.
@@ -83,11 +78,6 @@ impl InputReader {
         self.shards.iter().all(Shard::is_empty)
     }
 
-    /// Whether a share would let pieces of outputs be trimmed, even one without calls.
-    pub(crate) fn has_skipped(&self) -> bool {
-        self.shards.iter().any(|shard| shard.has_skipped)
-    }
-
     pub(crate) fn awaits_record(&self) -> bool {
         self.shards.iter().any(Shard::awaits_record)
     }
@@ -99,7 +89,7 @@ impl InputReader {
     /// Takes a new epoch's input from each shard, and returns it with the calls that are shed.
     pub(crate) fn take_share(&mut self, cx: &mut Context, size: &EpochSizer) -> (Input, Refusals) {
         let (mut input, mut refusals) = (Input::new(), Refusals::new());
-        for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty() || shard.has_skipped) {
+        for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty()) {
             let (batches, shed) = shard.take_share(cx, size, &mut self.usage);
             let refusal = |(index, refusal)| ((shard.number, index), refusal);
             refusals.append(&mut shed.into_iter().map(refusal).collect());
@@ -149,25 +139,20 @@ impl InputReader {
         is_here.then(|| taken.collect())
     }
 
-    /// The reports to send to worker 0 now: either none, or all that it may lack.
-    pub(crate) fn report(&mut self, cx: &mut Context) -> Vec<Logged> {
-        let (now, accepted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
-        self.reports.retain(|logged| logged.epoch > accepted);
-        let known = self.reports.len();
-        for shard in &mut self.shards {
-            self.reports.extend(std::iter::from_fn(|| shard.next_logged(cx)));
+    /// Adds the input of the label's epoch, which has finished, and where each shard ends after it. Returns
+    /// false, and adds nothing, until each of those records is in the log or late.
+    pub(crate) fn add_to(&mut self, cx: &mut Context, label: &mut Label) -> bool {
+        let is_logged =
+            self.shards.iter().all(|shard| shard.has_logged(label.epoch, cx.now.elapsed));
+        if is_logged {
+            self.shards.iter_mut().for_each(|shard| shard.add_to(cx, label));
         }
-        if self.reports.len() == known && now < self.report_at {
-            return Vec::new();
-        }
-        self.report_at = now + cx.settings.retry_pause;
-        self.reports.iter().cloned().collect()
+        is_logged
     }
 
-    /// When there will next be something to report, unless a record comes first.
-    pub(crate) fn next_report(&self, now: Duration) -> Wake {
-        let late = self.shards.iter().filter_map(|shard| shard.next_late(now));
-        late.chain((!self.reports.is_empty()).then_some(self.report_at)).min()
+    /// When the next record that an epoch has taken becomes late.
+    pub(crate) fn next_late(&self, now: Duration) -> Wake {
+        self.shards.iter().filter_map(|shard| shard.next_late(now)).min()
     }
 
     fn shard(&mut self, number: u16) -> Option<&mut Shard> {

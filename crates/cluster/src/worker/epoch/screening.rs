@@ -222,15 +222,7 @@ impl Screening {
         if self.append_at <= cx.now.elapsed {
             self.append_at = cx.now.elapsed + TUNING.quarantine.append_timeout;
             let record = ControlRecord::ScreenedBatch(self.screened.clone()).encode().into();
-            // No round of cuts has this number, so a failure is ignored.
-            cx.effects.push_back(Effect::Append {
-                view: self.screened.view,
-                attempt: u32::MAX,
-                cut: None,
-                is_work: false,
-                record,
-                attachment: Vec::new(),
-            });
+            cx.effects.push_back(Effect::Append { view: self.screened.view, record });
         }
         Some(self.append_at)
     }
@@ -289,9 +281,7 @@ impl Screening {
         membership: &mut Membership,
         running_for: Duration,
     ) -> ScreenedInput {
-        let passes_outputs =
-            matches!(self.stage, Stage::Closed) && membership.input_reader.has_skipped();
-        if !(passes_outputs || self.has_input(cx, membership, running_for)) {
+        if !self.has_input(cx, membership, running_for) {
             return ScreenedInput::default();
         }
         let epoch = membership.epoch() + 1;

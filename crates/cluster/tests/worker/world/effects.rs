@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochwright_assembly::{Assembly, Part, Receipt};
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
 use epochwright_cluster::{Checkpoint, ControlRecord, InputRecord, Intent, ScreenedBatch};
 use epochwright_engine::{Answer, Partition, PartitionId, Reply, WorkerIndex};
@@ -19,7 +20,7 @@ impl World {
 
     pub(super) fn carry_out(&mut self, name: &str, effect: Effect) {
         let kind = match effect {
-            Effect::Append { .. } => "appends",
+            Effect::Append { .. } | Effect::AppendPart { .. } => "appends",
             Effect::AppendPiece { append, .. } => ["shard-0", "shard-1"][usize::from(append.shard)],
             Effect::SendMessage(_) => "messages",
             Effect::Save(_) => "saves",
@@ -30,7 +31,7 @@ impl World {
             Effect::Publish { .. } => "events",
             _ => "",
         };
-        if self.held.contains(kind) {
+        if self.held.contains(kind) || self.held.contains(&format!("{name}-{kind}")) {
             return self.delayed.push((name.into(), effect));
         }
         match effect {
@@ -43,7 +44,11 @@ impl World {
                 self.node(name).control = Some(from);
                 self.say(name, if slowly { "reads slowly" } else { "reads quickly" });
             }
-            Effect::Append { record, attachment, .. } => self.append_with(record, &attachment),
+            Effect::Append { record, .. } => self.append(record),
+            Effect::AppendPart { part, round } => {
+                let (cut, receipt) = (part.cut, Some(self.add_part(part)));
+                self.tell(name, Event::PartAnswered { cut, round, receipt });
+            }
             Effect::ReadAttachments { view, offsets } => {
                 assert!(offsets.start >= self.control.first, "it was trimmed");
                 self.say(name, format!("reads the attachments of {offsets:?}"));
@@ -219,16 +224,23 @@ impl World {
         self.decided = Default::default();
         for (offset, bytes) in (0..).zip(&mut self.control.records) {
             if let ControlRecord::Cut(mut cut) = ControlRecord::decode(bytes).unwrap() {
-                cut.schema = None;
+                (cut.schema, cut.previous) = (None, self.decided.last_hash());
                 *bytes = ControlRecord::Cut(cut).encode().into();
             }
             assert!(self.decided.accept(offset, &ControlRecord::decode(bytes).unwrap()));
         }
     }
 
-    pub(super) fn append_with(&mut self, record: Bytes, attachment: &[Bytes]) {
-        self.attachments.insert(self.control.records.len() as u64, attachment.concat().into());
-        self.append(record);
+    pub(super) fn add_part(&mut self, part: Part) -> Receipt {
+        let (view, max_bytes) = (part.cut.view, self.max_cut_bytes.unwrap_or(usize::MAX));
+        let leader = self.leader.get_or_insert_with(|| Assembly::new(max_bytes));
+        let receipt = leader.put(part);
+        for whole in Vec::from_iter(std::iter::from_fn(|| leader.next_whole(view))) {
+            let offset = self.control.records.len() as u64;
+            self.attachments.insert(offset, whole.attachment.concat().into());
+            std::iter::once(whole.record).chain(whole.behind).for_each(|it| self.append(it));
+        }
+        receipt
     }
 
     pub(super) fn append(&mut self, bytes: Bytes) {

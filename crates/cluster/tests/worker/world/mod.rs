@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochwright_assembly::{Assembly, Part, Receipt};
 use epochwright_cluster::worker::{Effect, Event, Identity, LogSpace, Now, Settings, Worker};
 use epochwright_cluster::{
     ControlLog, ControlRecord, Drain, Feed, HeldReplies, Intent, Member, Preview, ReadBatch,
@@ -27,6 +28,9 @@ type Image = BTreeMap<Vec<u8>, Vec<u8>>;
 
 #[derive(Default)]
 pub(crate) struct World {
+    /// The parts that the log's leader holds, and the size of its largest record.
+    pub(crate) leader: Option<Assembly>,
+    pub(crate) max_cut_bytes: Option<usize>,
     pub(crate) transcript: String,
     pub(crate) held: BTreeSet<String>,
     pub(crate) store: BTreeMap<(ViewNumber, Epoch, PartitionId), Image>,
@@ -229,21 +233,23 @@ impl World {
 
     pub(crate) fn refuse_work(&mut self) {
         for (name, effect) in std::mem::take(&mut self.delayed) {
-            if let Effect::Append { view, is_work: true, .. } = effect {
-                self.tell(&name, Event::WorkRefused { view });
+            if let Effect::AppendPart { part: Part { cut, is_work: true, .. }, round } = effect {
+                self.tell(
+                    &name,
+                    Event::PartAnswered { cut, round, receipt: Some(Receipt::Refused) },
+                );
             }
         }
     }
 
     pub(crate) fn fail_appends(&mut self, landing: &[&str]) {
         for (number, (name, effect)) in (1..).zip(std::mem::take(&mut self.delayed)) {
-            let Effect::Append { view, attempt, record, attachment, .. } = effect else {
-                panic!("not an append")
-            };
+            let Effect::AppendPart { part, round } = effect else { panic!("not an append") };
+            let cut = part.cut;
             if landing.contains(&number.to_string().as_str()) {
-                self.append_with(record, &attachment);
+                self.add_part(part);
             }
-            self.tell(&name, Event::AppendFailed { view, attempt });
+            self.tell(&name, Event::PartAnswered { cut, round, receipt: None });
         }
     }
 

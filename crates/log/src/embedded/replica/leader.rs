@@ -19,6 +19,7 @@ use super::command::{Command, Index, Outcome};
 use super::ledger::Ledger;
 use super::peers::PeerRequest;
 use super::{REPLICAS, Replica};
+use crate::embedded::cuts::Cuts;
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::room::{Gauge, Room};
@@ -36,6 +37,7 @@ pub(super) struct Leader {
     pub(super) since: Instant,
     pub(super) deposed: CancellationToken,
     pub(super) room: Gauge,
+    cuts: Cuts,
     /// Bounds the bytes that are not committed yet, for the control log and for all else.
     control_room: Arc<Semaphore>,
     bulk_room: Arc<Semaphore>,
@@ -82,8 +84,18 @@ impl Leader {
             [TUNING.max_pending_bytes, TUNING.replica.bulk_window_bytes]
                 .map(|it| Semaphore::new(it).into());
         let room = Gauge::new(Room::of(&replica.store().folder).await);
-        let (since, deposed) = (Instant::now(), CancellationToken::new());
-        Ok(Leader { replica, identity, starts, since, deposed, room, control_room, bulk_room })
+        let (since, deposed, cuts) = (Instant::now(), CancellationToken::new(), Cuts::default());
+        Ok(Leader {
+            replica,
+            identity,
+            starts,
+            since,
+            deposed,
+            room,
+            cuts,
+            control_room,
+            bulk_room,
+        })
     }
 
     /// Reads the ledger, unless a later run has begun. A client must know in which run it saw a record.
@@ -184,6 +196,10 @@ impl Service for Leader {
 
     fn room(&self) -> &Gauge {
         &self.room
+    }
+
+    fn cuts(&self) -> &Cuts {
+        &self.cuts
     }
 
     fn end(&self) -> CancellationToken {

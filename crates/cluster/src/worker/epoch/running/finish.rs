@@ -54,30 +54,32 @@ impl Running {
         parts.carryover.is_anyone_cut_off = status.is_cut_off;
         parts.store.stops_input = status.is_store_unsound;
         self.quiesced = status.draining == view.placement.workers && self.schedule.is_settled();
-        // Idle epochs need no reports. A view's first epoch may have deferred calls that it has not counted.
+        // A view's first epoch may have deferred calls that it has not counted.
         let may_have_written = !status.shards.is_empty()
             || status.has_reply_lookups
             || self.admission.deferred + report.deferred + report.finished > 0
             || epoch == self.first_epoch;
-        let records = may_have_written
-            && !self.admission.differs_from_log
-            && epoch >= cx.settings.first_recorded_epoch;
+        let records = !self.admission.differs_from_log && epoch >= cx.settings.first_recorded_epoch;
         if let Some(cut_writer) = &mut self.cut_writer {
             let checkpoint =
                 completed.map(|epoch| Checkpoint { epoch, view: cx.history.home().clone() });
-            cut_writer.draft(cx, epoch, status, &report, checkpoint, self.quiesced);
-            if records {
-                cut_writer.await_outputs();
-            }
+            let mut head = cut_writer.head(
+                cx,
+                epoch,
+                status,
+                &report,
+                checkpoint,
+                self.quiesced,
+                may_have_written,
+            );
             let span = completed.map(|_| self.schedule.span(now));
             // The owners may hold the only copy of a large value or a reply, and must save it first.
             if !parts.store.knows_of_loss(cx)
                 && let Some(planned) = &mut parts.planned_view
-                && let Some(next) = planned.due(cx, span, self.quiesced)
             {
-                cut_writer.hand_over(next);
+                head.handover = planned.due(cx, span, self.quiesced);
             }
-            cut_writer.append_complete(cx);
+            self.part_writer.as_mut().expect("worker 0 sends the first part").add_head(head);
         }
         // The empty epochs that complete a checkpoint must not add to the unsaved time that blocks
         // input.
@@ -92,9 +94,7 @@ impl Running {
             may_have_written || recorded_bytes == 0,
             "an epoch without transactions has written"
         );
-        if records {
-            self.recorder.record(cx, epoch, &writes, status);
-        }
+        self.recorder.record(cx, epoch, records.then_some(&writes), status);
         let checkpoint = status.checkpoint.then(|| {
             self.schedule.taken(epoch, now);
             let left = cx.settings.unsaved_time.saturating_sub(self.schedule.unsaved_time());

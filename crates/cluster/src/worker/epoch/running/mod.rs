@@ -10,6 +10,7 @@ mod start;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use epochwright_assembly::Receipt;
 use epochwright_engine::{Epoch, SavingAgain};
 
 use super::admission::{Admission, LogSpace};
@@ -17,6 +18,7 @@ use super::carryover::{Carryover, Steps};
 use super::confirm::Unconfirmed;
 use super::cut_writer::CutWriter;
 use super::membership::{Membership, StepOutcome};
+use super::part_writer::PartWriter;
 use super::publisher::Publisher;
 use super::recorder::Recorder;
 use super::screening::Screening;
@@ -26,7 +28,7 @@ use crate::exchange::Mailbox;
 use crate::tuning::TUNING;
 use crate::worker::checkpoint::schedule::CheckpointSchedule;
 use crate::worker::checkpoint::store_watch::StoreWatch;
-use crate::worker::peer_message::{Logged, Payload, PeerMessage, Recorded};
+use crate::worker::peer_message::{Payload, PeerMessage, Report};
 use crate::worker::recovery::planned_view::PlannedView;
 use crate::worker::{Context, Effect, Halt, Pressure, Wake};
 use crate::{CheckpointPart, Wait};
@@ -51,6 +53,8 @@ pub(crate) struct Running {
     pub(crate) membership: Membership,
     /// On worker 0.
     cut_writer: Option<CutWriter>,
+    /// On the first member of each machine.
+    part_writer: Option<PartWriter>,
     schedule: CheckpointSchedule,
     saving_again: SavingAgain,
     /// Only then can what the store has lost be saved again, since standbys lack large values and replies.
@@ -117,6 +121,8 @@ impl Running {
         schedule.note_time(replay);
         Self {
             cut_writer: (membership.me == 0).then(|| CutWriter::new(cx)),
+            part_writer: (membership.me == membership.gathering.members.start)
+                .then(|| PartWriter::new(cx, membership.gathering.clone())),
             screening: Screening::new(
                 cx,
                 &mut carryover.running_since,
@@ -124,7 +130,7 @@ impl Running {
                 membership.me,
             ),
             publisher: Publisher::new(cx, membership.view.number, membership.epoch()),
-            recorder: Recorder::new(cx, &membership.view, membership.me),
+            recorder: Recorder::new(&membership.view, membership.me),
             keeps_what_it_owns: membership.view.has_owners_of(cx.history.home()),
             last_repair: 0,
             first_epoch: membership.epoch() + 1,
@@ -165,27 +171,36 @@ impl Running {
         self.schedule.first_snapshot_unseen();
     }
 
-    pub(crate) fn append_failed(&mut self, cx: &Context, attempt: u32) {
-        if let Some(cut_writer) = &mut self.cut_writer {
-            cut_writer.append_failed(cx, attempt);
+    pub(crate) fn part_answered(
+        &mut self,
+        cx: &Context,
+        epoch: Epoch,
+        round: u32,
+        receipt: Option<Receipt>,
+    ) {
+        match (receipt, &mut self.part_writer) {
+            (Some(Receipt::Refused), _) => self.work_refused(),
+            (_, Some(part_writer)) => part_writer.answered(cx, epoch, round, receipt),
+            (_, None) => panic!("an answer to another member's part"),
         }
     }
 
     pub(crate) fn work_refused(&mut self) {
         if !std::mem::replace(&mut self.is_refused, true) {
-            tracing::warn!("the log has no room for an epoch, so this view ends");
+            tracing::warn!(
+                "an epoch is too large, or the log has no room for it, so this view ends"
+            );
         }
     }
 
     pub(crate) fn has_given_up(&self) -> bool {
         self.is_refused
-            || self.cut_writer.as_ref().is_some_and(|cut_writer| cut_writer.has_given_up)
     }
 
     pub(crate) fn wait(&self, cx: &Context, mailbox: &Mailbox<PeerSummary>) -> Option<Wait> {
         (self.membership.input_reader.wait())
             .or_else(|| self.recorder.wait())
-            .or_else(|| self.cut_writer.as_ref()?.wait())
+            .or_else(|| self.part_writer.as_ref()?.wait())
             .or_else(|| self.screening.wait(cx))
             .or_else(|| self.membership.wait(mailbox))
             .or((!self.unconfirmed.is_empty()).then_some(Wait::Cluster))
@@ -196,13 +211,13 @@ impl Running {
     }
 
     /// Takes members' reports one hop closer to the cuts that need them.
-    pub(crate) fn report(&mut self, cx: &mut Context, inputs: Vec<Logged>, outputs: Vec<Recorded>) {
+    pub(crate) fn report(&mut self, cx: &mut Context, reports: Vec<Report>) {
         let view = &self.membership.view;
-        if let Some(cut_writer) = &mut self.cut_writer {
-            cut_writer.logged(cx, inputs, outputs);
+        if let Some(part_writer) = &mut self.part_writer {
+            part_writer.add_reports(reports);
         } else if let Some(to) = self.membership.toward_first {
             let incarnation = view.members[usize::from(to)].incarnation;
-            let payload = Payload::Logged { view: view.number, inputs, outputs };
+            let payload = Payload::Reports { view: view.number, reports };
             cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
         }
     }
@@ -219,23 +234,16 @@ impl Running {
             return Ok(Some(cx.now.elapsed));
         }
         let now = cx.now.elapsed;
-        // Until the view's first epoch is over, worker 0 may not be running yet.
-        let is_established =
-            cx.history.last_cut().is_some_and(|cut| self.membership.is_in(cut.view));
-        if is_established || !self.unconfirmed.is_empty() {
-            let inputs = self.membership.input_reader.report(cx);
-            let outputs = self.recorder.advance(cx);
-            if !(inputs.is_empty() && outputs.is_empty()) {
-                // A cut may be waiting for these, so they do not wait behind a step either.
-                self.report(cx, inputs, outputs);
-                return Ok(Some(now));
-            }
+        let reports = self.recorder.advance(cx, &mut self.membership.input_reader);
+        if !reports.is_empty() {
+            self.report(cx, reports);
         }
+        self.part_writer.iter_mut().for_each(|part_writer| part_writer.advance(cx));
         if cx.effects.len() > queued {
-            // Nor do the pieces of an output, since the step may be a slow one.
+            // Nor does anything that a cut waits for, since the step may be a slow one.
             return Ok(Some(now));
         }
-        let late = self.membership.input_reader.next_report(now);
+        let late = self.membership.input_reader.next_late(now);
         let audit = parts.store.advance(cx);
         if self.cut_writer.is_some() && parts.store.wants_checkpoint() {
             self.schedule.ask();
@@ -245,10 +253,10 @@ impl Running {
         self.schedule.is_wanted_by_standbys = matches!(planned, Some((_, None)));
         self.schedule.is_wanted_for_change = matches!(planned, Some((true, Some(_))))
             || (self.is_draining(cx, parts) && !self.schedule.is_settled());
-        let retry = self
-            .cut_writer
-            .as_mut()
-            .and_then(|cut_writer| cut_writer.advance(cx, parts.store, planned.is_some()));
+        if let Some(cut_writer) = &mut self.cut_writer {
+            cut_writer.trim(cx, parts.store, planned.is_some());
+        }
+        let retry = self.part_writer.as_ref().and_then(PartWriter::wake);
         let frees_log = self.cut_writer.is_some() && !parts.has_log_space();
         self.schedule.is_wanted_for_trim = frees_log && parts.store.awaits_checkpoint_to_trim(cx);
         let trim = parts.store.trim_due(cx).filter(|_| frees_log);
