@@ -35,14 +35,28 @@ Callgrind counted the instructions of 3,000 purchases in the test kit, which run
 
 | build | thousand instructions for a purchase |
 |---|---:|
+| fb3f8a36, release, which watched nothing | 225 |
 | b852ea0f, release | 296 |
 | the same, with no modules watched | 252 |
 | this change, optimised but without LTO | 228 |
+| e45dea8b, release | 209 |
 
 Comparing the stamps took 29 of the 296, and takes 7 now: the small ones are one flat list of words.
 The profile also showed a cost that no earlier count had looked for. Each use of a field isolated the code that followed, with new context variables, caches and a recursion limit, though most uses run no Python.
 That was 28 times for a purchase. Only decoding a field is isolated now, a run that has used no cache does not set caches aside, and making a reference takes one Python frame instead of two.
 Those three were not counted one by one. A build without inlining across the crate's units took 315 before them, which is why the crate is now one unit.
+
+Then the two commits took turns on a quiet machine of 32 cores, each with a new cluster of 20 workers and four gateways. Every run passed its check.
+
+    larkspur bench all-buy --dir DIR --fans 1M --defer-refused --rate 500k --duration 3s
+
+| | fb3f8a36 | e45dea8b |
+|---|---|---|
+| thousand commits a second | 266, 272, 282 | 296, 283, 282 |
+| p50, ms | 106, 117, 112 | 92, 105, 92 |
+
+So the peak is back, from [a quarter below](bugs/cost-since-fb3f8a36.md). The 4% beyond that is within the spread of the runs.
+e45dea8b also holds replies at gateways, and has one step less in an epoch than b852ea0f. We did not measure the peak with this change alone.
 
 ## The earlier design
 
