@@ -61,7 +61,7 @@ Eight have a part that it did not record, and need `same_types_as` once, at leas
 
 ## Limits
 
-The check reads types, and not code. It sees that a `From` now takes cents for dollars [only by samples](bugs/K12.md). A wrapped type's `PartialEq` is trusted, and so is a declared library to keep its encoding.
+This check reads types, and not code. [Outlines](declared-changes.md) later added that. A wrapped type's `PartialEq` is trusted, and so is a declared library to keep its encoding.
 If cd38d0cb recorded nothing of a `skip` or a `rename`, and the upgrade from it removes that attribute, neither version shows it.
 
 ## An independent check

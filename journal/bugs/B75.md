@@ -7,11 +7,8 @@ Before that fix all four passed, and the timer got both numbers. Without a pendi
 
 **Cause.** The new rule takes a record's members for all that it reads. Python's shapes have neither a model's extras nor its other names, and a union counts as its first model, as in [W149](W149.md).
 
-**Fix.** None was built. Recording those changes the shape of every such model, also if the model is unchanged. By reading, the next upgrade would then be refused while an action runs whose continuation takes one.
-We kept the fix for W140, since a refusal that changes nothing is better than a timer that loses an amount.
+**Fix.** From a `dict` to a model is now a change like any other, which [must be declared](../declared-changes.md). If a part seems to be lost, the refusal names it, and a second declaration that overrules this for just those two types.
 
-**Test.** `test_a_pending_timers_dict_may_become_a_model_that_keeps_all_of_it` is expected to fail.
+**Test.** `test_a_pending_timers_dict_may_become_a_model_that_keeps_all_of_it`.
 
-**Cost.** None, since nothing has changed. The refusal is itself a cost of the fix for W140.
-
-**Still open.** Keep the old function until its timers have run, and have it call the new one, as the changelog says.
+**Cost.** That upgrade takes two declarations. With one, a part that really is lost would have passed as well.

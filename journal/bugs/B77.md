@@ -13,3 +13,5 @@ So was one that moved a validator from one alternative to another, where only `N
 
 **Cost.** W149's check passes a change to such a union even if the validator leaves the choice to Pydantic.
 After-validators, and those of models further out, are not taken to pick a class. Few do, and counting them would end the check for most unions. An upgrade that relies on one needs a conversion.
+
+**Since then** [nothing may change in a union without tags](../declared-changes.md), whatever picks its class. The check and these two tests are gone.

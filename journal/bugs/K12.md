@@ -31,9 +31,6 @@ A review found that the comparison of results asked only for each old scalar. So
 **Cost.** Some upgrades need that declaration although no stored value would change, since only a sample does. The results add some hundreds of bytes to each checkpoint's cut for each conversion.
 A conversion that hangs on a sample delays each start by 2 s, and its thread goes on.
 
-**Still open.** An edit passes if no sample shows it, as when a threshold moves from 40 to 41, or a parser refuses every sample. A further entry of a map is taken for a new member. Whether two functions agree on all values cannot be decided.
-`an_edit_that_no_sample_shows_is_refused_too` is expected to fail. An exchange also passes if the members are renamed and reordered with it, since that text is the same as two renamings.
-Earlier releases recorded neither former shapes nor results, so those count from the second upgrade on.
+**Since then** samples and former shapes are gone: [a stored type may only gain members](../declared-changes.md), and an edit of the code that reads it must be declared. The tests are in the same folder, in `crates/macros/src/code_hash` and in `python/tests/test_outlines.py`.
 
-Two exact checks remain unbuilt. While both versions run, the old workers could hash what each stored value converts to, for the new ones to compare. That fails whenever the old version has stopped first.
-Or every upgrade could be refused while any stored value needs a conversion, since no change of the program can be shown to leave that code alone. That would refuse nearly all upgrades which the guide allows.
+**Still open.** Code in another package is trusted, like a library.

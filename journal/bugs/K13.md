@@ -16,3 +16,5 @@
 They leave the same bytes and the same shape. The new `{ row, seat }` reads the first one's data rightly, and must open it, since members may be reordered. It misreads the second one's.
 The check has only the bytes, the shape and the new program, so it gives both the same answer. The old program could tell, but it is not there to ask, and has no command for that.
 `two_renamings_that_an_earlier_release_did_not_record_cannot_be_removed` is expected to fail.
+
+No release up to b852ea0f recorded [outlines](../declared-changes.md). So the first upgrade from one of those is checked only by its values, and can miss what [W140](W140.md), [W149](W149.md) and [W154](W154.md) describe.

@@ -6,7 +6,7 @@
 
 **Fix.** Every factory is called twice when the application loads. If the two values are the same, that is the recorded default. Otherwise the member has none, and cannot take over from one that had. A member that is left out for having its default may be removed only by a version that has run before, in both languages.
 
-**Test.** `test_a_default_from_a_factory_is_kept` and the cases of `test_only_a_harmless_change_of_a_type_is_accepted`, in `python/tests/test_upgraded_values.py`.
+**Test.** `test_a_default_from_a_factory_is_kept` and the cases of `test_only_a_harmless_change_of_a_type_can_be_declared`, in `python/tests/test_upgraded_values.py`.
 
 **Cost.** Factories run at load. Removing an omitted member needs a conversion, as removing any other does.
 

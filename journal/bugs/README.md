@@ -182,11 +182,11 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W133](W133.md) | An interrupted trial made a cache stay for good | fixed |
 | [W138](W138.md) | A pause of a worker made it undo a set-up in part | fixed |
 | [W135](W135.md) | A standby applied a first run that an accepted replay had replaced | fixed |
-| [W140](W140.md) | An upgrade passed although a pending timer then lost or misread its arguments | partly fixed |
-| [W154](W154.md) | A pending timer loses a model's extra members in an upgrade | open |
-| [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | partly fixed |
+| [W140](W140.md) | An upgrade passed although a pending timer then lost or misread its arguments | fixed |
+| [W154](W154.md) | A pending timer loses a model's extra members in an upgrade | fixed |
+| [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | fixed |
 | [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | fixed |
-| [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | partly fixed |
+| [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | fixed |
 | [B68](B68.md) | A cache that is cleared when full can abort | fixed |
 | [W118](W118.md) | More set-ups on first use were undone in part | fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
@@ -405,7 +405,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B67](B67.md) | A flattened `HashMap` with a fixed hasher is taken for an ordered map | open |
 | [B69](B69.md) | One of two equal imports halted for a row that never ran | fixed |
 | [B73](B73.md) | The audit did not log lost replies after it had stopped the cluster | fixed |
-| [B75](B75.md) | A sound upgrade is refused if a pending timer's dict becomes a model that reads all of it | open |
+| [B75](B75.md) | A sound upgrade is refused if a pending timer's dict becomes a model that reads all of it | fixed |
 | [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | fixed |
 | [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | fixed |
@@ -431,7 +431,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B78](B78.md) | A generic model was refused although its parameters did not disagree | fixed |
 | [W157](W157.md) | A true repeat got `id_reused` if it had an `int` for a `float` beside a new member | fixed |
 | [B77](B77.md) | A sound upgrade was refused if a validator around a union picks its class | fixed |
-| [W158](W158.md) | More upgrades pass that change a union's class or a conversion's member | open |
+| [W158](W158.md) | More upgrades pass that change a union's class or a conversion's member | fixed |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
 | [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |

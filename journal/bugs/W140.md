@@ -13,6 +13,4 @@ In Python, text also became other bytes, and a model's `Decimal` became a rounde
 
 **Cost.** Those upgrades now have to wait for the timers, or keep the old function. So do [a few sound ones](B75.md).
 
-**Still open.** A scalar can still be read as another: `str` as `bytes` or the reverse, a model's `Decimal` as a `float` or its `str` as an `int`, and in Rust a `String` as an enum's `#[serde(other)]`. So can a map lose entries to an untagged enum, and [a model its extra members](W154.md).
-No shape says which scalar a plain node is. Marking them would change what checkpoints record, and would help only from the second upgrade on. Encoding the arguments again, as for fields, needs an encoder for each function's parameters in both languages. We built neither.
-`test_a_pending_timers_text_does_not_turn_into_other_bytes` is expected to fail.
+**Since then** [a stored type may only gain members](../declared-changes.md), which ended the rest: one scalar that was read as another, such as `str` as `bytes`. The test is `test_a_pending_timers_text_does_not_turn_into_other_bytes`.

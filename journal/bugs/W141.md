@@ -20,5 +20,4 @@ The refusal names a declaration, as for an edited conversion. Nothing new is rec
 
 **Cost.** As in K12, an upgrade needs the declaration if a sample's member changes, even if no stored value's does. That includes a new name for a numbered member without an alias.
 
-**Still open.** A member that no sample makes may change, such as one with the number 40. `test_a_member_that_no_sample_makes_is_kept_too` is expected to fail. fb3f8a36 recorded no samples, so the upgrade from it is not covered.
-Let a conversion name the members that it makes, as in `Status.PAID`.
+**Since then** the samples are gone, which had missed any member that none of them made. The rule that [a stored type may only gain members](../declared-changes.md) covers the type that a conversion makes. The test is `test_a_member_that_few_values_make_is_kept_too`.

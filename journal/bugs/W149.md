@@ -24,8 +24,5 @@ Those unions were made to overlap, with constraints, validators, flags and `dict
 
 **Cost.** A checkpoint's cut grows by about 100 bytes for each member of a model in such a union.
 
-**Still open.** A change passes if a constraint, a validator or a conversion between types decides the class, if an alternative is no plain model or enum, or if a validator around the union sees its input first ([B77](B77.md)). `test_a_constraint_does_not_pass_a_value_to_another_class` is expected to fail.
-Earlier releases recorded no alternatives. In the upgrade from one, only a single class that becomes a union is checked, so leave changes of unions to a later upgrade.
-Give each model of a union a `Literal` tag, and never pass that to another.
-
-The same check saw two related changes pass, which were not looked into: a member that is renamed under `extra="allow"`, and a `str` that becomes `Base64Bytes`.
+**Since then** that model of Pydantic is gone, which constraints and validators had got past. [Nothing may change in a union without tags](../declared-changes.md). The same test has those cases.
+A renamed member under `extra="allow"`, and a `str` that becomes `Base64Bytes`, are now changes that must be declared.

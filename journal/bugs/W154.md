@@ -6,10 +6,8 @@
 
 **Cause.** Python's shapes do not say that a model takes extras, so both versions have the same shape.
 
-**Fix.** None was built. The shape would have to record them, which has the price that [B75](B75.md) describes, and would help only from the second upgrade on.
+**Fix.** The outline of a model says whether it keeps other members, and [a stored type may only gain members](../declared-changes.md).
 
-**Test.** `test_a_pending_timer_loses_no_extra_member_of_a_model` is expected to fail.
+**Test.** `test_a_pending_timer_loses_no_extra_member_of_a_model`.
 
-**Cost.** None, since nothing has changed.
-
-**Still open.** Keep the setting until the timers have run.
+**Cost.** Such a model needs a declaration to gain a member, which could take an extra's place.

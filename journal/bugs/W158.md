@@ -8,8 +8,8 @@ Two changes to a conversion's result passed too. In one, a model of a union lost
 **Cause.** One alternative surely beats another only if each member has the same hint in both, or fits exactly. Only a `bool`, an `int`, a `str`, `None` and a `Literal` are known to fit exactly.
 `check_results` does not call `check_classes`, and `check_names` passes over a name that two enums of a union share.
 
-**Fix.** None was tried. The shape could record that `X | None` takes all that `X` takes, and `check_results` could check classes. Each would refuse more upgrades, so it must first be compared with Pydantic's choices, as W149's rule was.
+**Fix.** [Nothing may change in a union without tags](../declared-changes.md), nor may a type become one. That also holds for the type that a conversion makes.
 
-**Test.** `test_a_value_does_not_pass_to_a_class_whose_member_is_optional` in `python/tests/test_upgraded_unions.py` is expected to fail. The two cases of conversions have no test.
+**Test.** `test_a_value_in_a_union_is_not_read_as_another_class` in `python/tests/test_upgraded_unions.py`.
 
-**Still open.** All of it. Give each model of a union a `Literal` tag, add a new class at the union's end, and let a conversion name the enum's members that it makes.
+**Cost.** Harmless changes of such a union need a conversion too.

@@ -21,6 +21,6 @@ A runner of a lost cluster could also report to its restored copy, in which the 
 
 A review found that the recorded types grew exponentially with records that refer to each other: with 16, a worker passed 2 GB. Each is now listed once, as `records_that_all_refer_to_each_other_are_listed_once` checks.
 
-**Validators.** A validator is in no schema, so a new one could refuse a result whose effect had happened, and its action got stuck. A shape now lists the validators of each type.
-While an attempt may report, an upgrade is refused if it adds one, or if one refuses a [sample](K12.md) that it used to take. The test is `the_result_of_a_running_attempt_gets_no_new_validator`.
-In Rust, an edit that no sample shows is like an edit that makes the continuation abort: the action is stuck with its result, and `actions retry` runs the continuation once the code is mended.
+**Validators.** A validator is in no schema, so a new one could refuse a result whose effect had happened, and its action got stuck.
+While an attempt may report, a new or edited one [must be declared](../declared-changes.md). The test is `the_result_of_a_running_attempt_gets_no_new_validator`.
+A declared edit that refuses a result is like an edit that makes the continuation abort: the action is stuck with its result, and `actions retry` runs the continuation once the code is mended.

@@ -23,7 +23,7 @@ from ._declared import Declared
 from ._entity import Entity, Value
 from ._function import Function, result_encoder
 from ._members import abort, place
-from ._rivals import find_rivals
+from ._outline import needs_tags
 from ._shape import arguments_shape
 
 P = ParamSpec("P")
@@ -80,8 +80,8 @@ class Start(Generic[R]):
     def _start(self, entity: Entity, continuations: Iterable[Any]) -> str:
         then, _, undo = functions = [_function_of(entity, it) for it in continuations]
         for function in filter(None, (then, undo)):
-            if rivals := self._action.rivals.get(function.native):
-                problem = f"`{function.name}` could take {rivals}; give them `Literal` tags"
+            if function.native in self._action.unclear:
+                problem = f"`{function.name}` takes a wider union; give its models `Literal` tags"
                 raise abort("bad_continuation", problem)
         natives = [it.native if it else None for it in functions]
         return self._action.native.start(self._arguments, natives)
@@ -115,8 +115,8 @@ class Action(Generic[P, R]):
     def __init__(self, function: Callable[..., Any], policy: tuple[int, int, timedelta, timedelta]):
         functools.update_wrapper(self, function)
         self.function, self._policy = function, policy
-        #: By function: which result it would misread as a continuation, if any.
-        self.rivals: dict[_native.Function, str | None] = {}
+        #: The functions that could read its result as another class.
+        self.unclear: set[_native.Function] = set()
         declared_actions.append(self)
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> Start[R]:
@@ -160,7 +160,8 @@ class Action(Generic[P, R]):
         found = takers(functions, self.result.hint)
         for function in (functions[index] for index in found):
             for it in msgspec.structs.fields(function.arguments_type):
-                self.rivals[function.native] = find_rivals(self.result.hint, it.type)
+                if needs_tags(self.result.hint, it.type):
+                    self.unclear.add(function.native)
         return found
 
     def returned(self, result: Any) -> Ending:

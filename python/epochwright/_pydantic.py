@@ -20,15 +20,6 @@ from ._constraints import Check, Invalid, check_floats, package_of
 outlines: dict[Any, kinds.Type] = {}
 #: Those that may hold a `float`, which Pydantic would also make from the text "Infinity".
 _with_floats: set[type] = set()
-_EARLY_VALIDATORS = ("BeforeValidator", "PlainValidator", "WrapValidator")
-
-
-class Choice(kinds.UnionType):
-    """A union that Pydantic decodes, with the hint of each alternative."""
-
-    hints: tuple[Any, ...]
-    #: A validator around it sees the input first, and so may pick the class.
-    is_picked: bool = False
 
 
 class _StandIn(type):
@@ -179,25 +170,6 @@ def json_schemas(classes: abc.Iterable[type], ref: str) -> tuple[dict[type, Any]
     return {cls: schema for (cls, _), schema in found.items()}, shared.get("$defs", {})
 
 
-def _has_early_validator(record: type, member: str) -> bool:
-    """Whether one of the record's validators sees this member's input before its type does."""
-    if not (found := getattr(record, "__pydantic_decorators__", None)):
-        return False
-    own = (it for it in found.field_validators.values() if {member, "*"} & {*it.info.fields})
-    return any(it.info.mode != "after" for it in (*own, *found.model_validators.values()))
-
-
-def _mark_as_picked(kind: object) -> None:
-    """Marks the unions in a type, but not those in its records."""
-    if isinstance(kind, Choice):
-        kind.is_picked = True
-    if isinstance(kind, kinds.Type) and not hasattr(kind, "cls"):
-        kind = msgspec.structs.astuple(kind)
-    if isinstance(kind, tuple):
-        for part in kind:
-            _mark_as_picked(part)
-
-
 class _Outline:
     """Describes a hint that Pydantic decodes, and refuses what Pydantic would ignore or lose."""
 
@@ -228,8 +200,6 @@ class _Outline:
         self._entered.append(inner)
         kind = self._other(where, inner, in_model)
         self._entered.pop()
-        if any(type(it).__name__ in _EARLY_VALIDATORS for it in notes):
-            _mark_as_picked(kind)
         return kind
 
     def _other(self, where: str, hint: Any, in_model: bool) -> kinds.Type:
@@ -244,10 +214,7 @@ class _Outline:
         if cls is bytes and not in_model:
             raise TypeError(f"{where}: these `bytes` would be misread; put them in a `BaseModel`")
         if is_model(cls):
-            root = self.of(where, cls.__pydantic_fields__["root"].rebuild_annotation(), True)
-            if _has_early_validator(cls, "root"):
-                _mark_as_picked(root)
-            return root
+            return self.of(where, cls.__pydantic_fields__["root"].rebuild_annotation(), True)
         if cls is Literal:
             classes = dict.fromkeys(map(type, arguments))
             return kinds.UnionType(tuple(map(kinds.type_info, classes)))
@@ -257,7 +224,7 @@ class _Outline:
         parts = [self.of(where, it, in_model) for it in arguments if it is not ...]
         first, last = (parts[0], parts[-1]) if parts else (kinds.AnyType(), kinds.AnyType())
         if cls in _hints.UNIONS:
-            return Choice(tuple(parts), arguments)
+            return kinds.UnionType(tuple(parts))
         if cls is tuple:
             is_fixed = parts and ... not in arguments
             return kinds.TupleType(tuple(parts)) if is_fixed else kinds.VarTupleType(first)
@@ -292,8 +259,6 @@ class _Outline:
         for name, part in (hints if is_model(cls) else _hints.member_hints(hint)).items():
             place = f"{where}: {cls.__name__}.{name}"
             member = kinds.Field(name, name, self.of(place, part, in_model))
-            if _has_early_validator(cls, name):
-                _mark_as_picked(member.type)
             if field := fields.get(name):
                 alias = field.serialization_alias or name
                 if alias not in (name, field.validation_alias) or field.exclude:

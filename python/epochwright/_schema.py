@@ -17,7 +17,7 @@ import msgspec
 from . import _native, _stored
 from ._constraints import check_part
 from ._declared import Declared
-from ._samples import converted
+from ._outline import outline
 from ._shape import shape
 
 T = TypeVar("T")
@@ -101,17 +101,14 @@ def shapes(
 ) -> list[Callable[[], str]]:
     """What gives the shape of each type that a field has had, oldest first.
 
-    `[]` is that of a plain type. A client needs none, so it does not run the conversions.
+    `[]` is that of a plain type. Each is followed by its outline, which a client does not need.
     """
 
-    def with_samples(described: str, conversion: Conversion | None) -> str:
-        if not (conversion and (results := converted(conversion, _old_type(conversion)))):
-            return described or "[]"
-        first, *others = msgspec.json.decode(described or "[{}]")
-        return msgspec.json.encode([first | {"converted": results}, *others]).decode()
+    def described(hint: Any, conversion: Conversion | None) -> str:
+        return (shape(hint, key_parts) or "[]") + "\n" + outline({"": hint}, conversion)
 
-    described = [shape(it, key_parts) for it in (*map(_old_type, conversions), hint)]
-    return [functools.partial(with_samples, *it) for it in zip_longest(described, conversions)]
+    types = (*map(_old_type, conversions), hint)
+    return [functools.partial(described, *it) for it in zip_longest(types, conversions)]
 
 
 def upgrade_check(where: str, hint: Any) -> Callable[[bytes, Any], None]:

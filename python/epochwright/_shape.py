@@ -11,10 +11,8 @@ import msgspec
 from msgspec import inspect as kinds
 
 from . import _stored
-from ._alternatives import alternative
 from ._hashing import class_of, type_info
-from ._pydantic import Choice
-from ._validators import validators
+from ._outline import outline
 
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
 #: A type needs a shape if one of its nodes has one of these parts.
@@ -43,16 +41,15 @@ def arguments_shape(arguments: type[msgspec.Struct], hints: Iterable[Any]) -> st
     for member in nodes.all[0]["records"][0]["members"]:
         member.pop("default", None)
     has_meaning = any(node.keys() & {*_MEANINGS, "float_bits", "is_set"} for node in nodes.all[1:])
-    if found := sorted({it for hint in hints for it in validators(hint)}):
-        nodes.all[0]["validators"] = found
-    return msgspec.json.encode(nodes.all).decode() if has_meaning or found else "[]"
+    described = msgspec.json.encode(nodes.all).decode() if has_meaning else "[]"
+    links = zip(arguments.__struct_fields__, hints, strict=True)
+    return described + "\n" + outline({f"({name})": hint for name, hint in links})
 
 
 class _Nodes:
     def __init__(self) -> None:
         self.all: list[dict[str, Any]] = []
         self._indexes: dict[object, int] = {}
-        self._hints: list[Any] = []
 
     def index(self, kind: kinds.Type) -> int:
         # One node serves all the plain scalars, and one all the uses of any other.
@@ -66,21 +63,14 @@ class _Nodes:
             self.all.append({})
             if hasattr(kind, "cls"):
                 self.all[-1]["title"] = class_of(kind).__name__
-            self._describe(kind, node := self.all[-1])
-            if sum("title" in it for it in node.get("alternatives", ())) < 2:
-                node.pop("alternatives", None)
+            self._describe(kind, self.all[-1])
         return self._indexes[key]
 
     def _describe(self, kind: kinds.Type, node: dict[str, Any]) -> None:
         if isinstance(kind, kinds.Metadata):
             self._describe(kind.type, node)
         elif isinstance(kind, kinds.UnionType):
-            for at, choice in enumerate(kind.types):
-                if isinstance(kind, Choice):
-                    record = len(node.get("records", ()))
-                    hint = kind.hints[at]
-                    if found := alternative(choice, hint, record, self._hints, kind.is_picked):
-                        node.setdefault("alternatives", []).append(found)
+            for choice in kind.types:
                 self._describe(choice, node)
             if names := sorted(class_of(it).__name__ for it in kind.types if hasattr(it, "cls")):
                 node["type_name"] = " | ".join(names)

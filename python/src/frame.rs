@@ -74,16 +74,6 @@ pub(crate) fn isolated<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     with_full_limit(py, || in_new_context(py, || without_exception(py, run)))
 }
 
-#[pyfunction]
-#[pyo3(signature = (function, /, *args))]
-pub(crate) fn call_isolated<'py>(
-    function: &Bound<'py, PyAny>,
-    args: &Bound<'py, PyTuple>,
-) -> PyResult<Bound<'py, PyAny>> {
-    let _own = OwnLimit::begin(1);
-    isolated(function.py(), || function.call1(args))
-}
-
 /// Calls a function as if no entity's function were running. It is for work that only the first call
 /// in a process has to do, such as an import, and that must leave that call just like the others.
 #[pyfunction]

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import json
+import re
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -255,11 +256,17 @@ def test_upgrades_build_and_drop_indexes_while_calls_go_on(tmp_path: Path) -> No
             assert json.load(response)["result"] == command("indexes", "list")
 
         edited = tmp_path / "edited.py"
-        # No sample shows this edit, so only the index can.
-        edited.write_text(indexed.read_text().replace(".lower()", '.lower().replace("fan", "fun")'))
-        assert "another value than the index" in run("upgrade", edited, "--dir", data).stderr
         edited.write_text(indexed.read_text().replace(".lower()", ".casefold()"))
+        declaration = re.findall(
+            "__same_types_as__ = .*?]", run("upgrade", edited, "--check", "--dir", data).stderr
+        )[0]
+        edited.write_text(f"{edited.read_text()}\n{declaration}")
         command("upgrade", edited, "--check")
+        # Not even a declaration lets an edit pass that would leave the index wrong.
+        edited.write_text(
+            edited.read_text().replace(".casefold()", '.lower().replace("fan", "fun")')
+        )
+        assert "another value than the index" in run("upgrade", edited, "--dir", data).stderr
 
         upgrade(version('email: str = field("", convert=[in_lower_case])'))
         assert command("indexes", "list") == []

@@ -8,7 +8,7 @@ from collections import Counter, OrderedDict
 from dataclasses import make_dataclass
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
-from typing import Annotated, Any, TypedDict, get_args
+from typing import Annotated, Any, Literal, TypedDict, get_args
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
@@ -329,17 +329,30 @@ def test_a_call_by_name_has_all_of_a_models_members():
 
 
 def test_a_continuation_with_a_wider_type_gets_no_other_class():
+    class Granted(BaseModel):
+        kind: Literal["granted"] = "granted"
+
+    class Denied(BaseModel):
+        kind: Literal["denied"] = "denied"
+
+    @action(attempts=1)
+    async def judge(attempt: Attempt) -> Denied:
+        return Denied()
+
     @action(attempts=1)
     async def check(attempt: Attempt) -> Declined:
         return Declined(reason="debt")
 
     class Loan(Entity):
-        def request(self, then: str) -> None:
-            self.start(check(), then=getattr(self, then))
+        def request(self) -> None:
+            self.start(check(), then=self.confuse)
+
+        def appeal(self) -> None:
+            self.start(judge(), then=self.decide)
 
         def confuse(self, decision: Approved | Declined) -> None: ...
 
-        def decide(self, decision: Pickup | Declined | str) -> None:
+        def decide(self, decision: Granted | Denied | None) -> None:
             self.emit("decisions", type(decision).__name__)
 
         def reorder(self) -> None:
@@ -348,15 +361,15 @@ def test_a_continuation_with_a_wider_type_gets_no_other_class():
     @action(attempts=1)
     async def check_again(attempt: Attempt) -> Declined | Approved: ...
 
-    kit = Kit(Loan, check, check_again, compare_processes=False)
-    with pytest.raises(Aborted, match="bad_continuation.*`Declined` for a `Approved`"):
-        kit.entity(Loan, "a").request("confuse")
+    kit = Kit(Loan, judge, check, check_again, compare_processes=False)
+    with pytest.raises(Aborted, match="bad_continuation.*give its models `Literal` tags"):
+        kit.entity(Loan, "a").request()
     with pytest.raises(Aborted, match="bad_continuation"):
         kit.entity(Loan, "a").reorder()
-    kit.entity(Loan, "a").request("decide")
+    kit.entity(Loan, "a").appeal()
     kit.run_actions()
     kit.advance(timedelta(seconds=1))
-    assert [it.value for it in kit.events("decisions")] == ["Declined"]
+    assert [it.value for it in kit.events("decisions")] == ["Denied"]
 
 
 def test_a_datetime_with_a_zone_is_refused_wherever_it_would_be_read_as_one():

@@ -18,7 +18,6 @@ import pytest
 
 from cluster import COMMAND, free_port, run, up, wait_until
 from epochwright import Client, Value
-from epochwright._samples import converted
 from epochwright._schema import refuse_lost_parts
 from epochwright._shape import shape
 
@@ -29,6 +28,7 @@ from enum import Enum, Flag, IntEnum, StrEnum, auto
 from typing import NamedTuple
 from epochwright import Entity, SortedMap, Value, field
 """
+CHANGED = "may only gain members"
 STATE = "class T(Enum): NEW = auto(); PAID = auto()"
 SHIFTED = "class T(Enum): NEW = auto(); CANCELLED = auto(); PAID = auto()"
 OMITTING = "class T(Value, omit_defaults=True): "
@@ -169,9 +169,18 @@ class Files:
         done = run("upgrade", self.make(text), *options, "--dir", self.data)
         return done.stderr if done.returncode else ""
 
+    def declared(self, text: str, *options: str) -> str:
+        """The same, after each change has been declared as its refusal advises."""
+        names: list[str] = []
+        while refusal := self.upgrade(f"{text}\n__same_types_as__ = {names}", *options):
+            if not (name := re.search(r"change-\w+", refusal)) or name[0] in names:
+                break
+            names.append(name[0])
+        return refusal
+
 
 @pytest.mark.parametrize("is_map", [False, True])
-def test_only_a_harmless_change_of_a_type_is_accepted(tmp_path: Path, is_map: bool) -> None:
+def test_only_a_harmless_change_of_a_type_can_be_declared(tmp_path: Path, is_map: bool) -> None:
     files = Files(tmp_path)
     cases = [
         case for case in CASES if not (is_map and ("dict" in case[2] or "NamedTuple" in case[0]))
@@ -191,12 +200,13 @@ def test_only_a_harmless_change_of_a_type_is_accepted(tmp_path: Path, is_map: bo
     ):
         for number in range(len(cases)):
             client.entity(f"thing{number}", "a").write()
-        assert not files.upgrade(application([case[3] for case in cases]), "--check")
+        assert not files.declared(application([case[3] for case in cases]), "--check")
         for number, case in enumerate(cases):
             for harmful in case[4]:
                 types = [*first[:number], harmful, *first[number + 1 :]]
                 refusal = files.upgrade(application(types), "--check")
                 assert f"`thing{number}/a`: its field `it`" in refusal, harmful
+                assert "change-" not in refusal
 
 
 def test_an_enum_is_remembered_through_a_drop_and_renumbered_by_a_conversion(
@@ -232,56 +242,37 @@ SEAT = "class T(NamedTuple): {}: int; {}: int"
         (SEAT.format("row", "seat"), "T(1, 2)", "T = tuple[int, int]", SEAT.format("seat", "row")),
     ],
 )
-def test_a_meaning_is_remembered_through_a_plain_type(
+def test_each_step_through_a_plain_type_must_be_declared(
     tmp_path: Path, first: str, value: str, plain: str, other: str
 ) -> None:
     files = Files(tmp_path)
     first, plain, other = (source(it, value, "T", False) for it in (first, plain, other))
-    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+    with up(file := files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").write()
-        assert not files.upgrade(plain)
-        assert "`thing/a`: its field `it`" in files.upgrade(other, "--check")
-        assert not files.upgrade(first, "--check")
+        assert CHANGED in files.upgrade(plain, "--check")
+        assert not files.declared(plain)
+        assert CHANGED in files.upgrade(other, "--check")
+        assert run("upgrade", file, "--check", "--dir", files.data).returncode == 0
 
 
-@pytest.mark.parametrize(
-    "old, value, written, alike, edited",
-    [
-        ("float", "1.5", "round(it * 100)", "round(100 * it)", "round(it * 1000)"),
-        ("str", "'gold'", "{'gold': 2}[it]", "{'gold': 2, 'tin': 1}[it]", "{'gold': 3}[it]"),
-    ],
-)
-def test_a_conversion_keeps_its_results_while_values_need_it(
-    tmp_path: Path, old: str, value: str, written: str, alike: str, edited: str
-) -> None:
-    def converting(result: str) -> str:
-        conversion = f"def to_int(it: {old}) -> int: return {result}"
-        return source(conversion, "1", "int", False, ", convert=[to_int]")
+def test_an_edit_of_a_conversion_must_be_declared_while_values_need_it(tmp_path: Path) -> None:
+    def converting(limit: int, more: str = "") -> str:
+        code = f"LIMIT = {limit}\ndef is_over(it): return it > LIMIT\n"
+        code += "def to_flag(it: int) -> bool: return is_over(it)"
+        return source(code + more, "True", "bool", False, ", convert=[to_flag]")
 
     files = Files(tmp_path)
-    first = files.make(source("", value, old, False))
+    first = files.make(source("", "41", "int", False))
     with up(first, files.data) as cluster, Client(cluster.gateways) as client:
-        client.entity("thing", "a").write()
-        assert not files.upgrade(converting(written))
-        assert not files.upgrade(converting(alike), "--check")
-        assert "a sample gave" in files.upgrade(converting(edited), "--check")
-
-
-def test_no_sample_is_a_conversions_large_constant() -> None:
-    """It may become an exponent, and nothing can stop one call of C."""
-    results = converted(lambda it: it + 1_000_000_000, int).values()
-    assert max(int(bytes(it)) for it in results) == 1_000_012_345
-
-
-def test_a_conversion_may_loop_or_print_on_a_sample(capsys: pytest.CaptureFixture[str]) -> None:
-    def halve(it: int) -> int:
-        print(it)
-        while it % 2:
-            pass
-        return it // 2
-
-    assert [*map(bytes, converted(halve, int).values())][:3] == [b"1", b"50", b"125"]
-    assert not capsys.readouterr().out
+        thing = client.entity("thing", "a")
+        thing.write()
+        assert not files.upgrade(converting(40))
+        assert not files.upgrade(converting(40, "\ndef other(): pass"), "--check")
+        assert "`thing.it's conversion` has other code" in files.upgrade(converting(41), "--check")
+        assert not files.declared(converting(41))
+        assert thing.show() == "False"
+        thing.write()
+        assert not files.upgrade(converting(42), "--check")
 
 
 @pytest.mark.parametrize(
@@ -296,7 +287,7 @@ def test_a_default_from_a_factory_is_kept(tmp_path: Path, record: str, module: s
     with up(files.make(version()), files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").write()
         assert not files.upgrade(version("(1,)"))
-        assert not files.upgrade(version("tuple([1])"), "--check")
+        assert not files.declared(version("tuple([1])"), "--check")
         assert "`b` is not stored, and would change" in files.upgrade(version("(2,)"), "--check")
         assert "may not change `v" in files.upgrade(version("(next(N),)"), "--check")
 
@@ -355,7 +346,7 @@ def test_a_pending_timer_loses_no_digit_and_no_item(tmp_path: Path) -> None:
         client.entity("thing", "a").arm()
         for harmful in ("n: float, items: list[int]", "n: int, items: set[int]"):
             assert "would be misread" in files.upgrade(version(harmful), "--check"), harmful
-        assert not files.upgrade(version("n: int | float, items: tuple[float, ...]"), "--check")
+        assert not files.declared(version("n: int | float, items: tuple[float, ...]"), "--check")
 
 
 def ringing(hint: str, value: str = "None", declarations: str = "") -> str:
@@ -379,37 +370,38 @@ def test_a_pending_timer_loses_no_part_that_its_new_type_passes_over(tmp_path: P
         client.entity("thing", "a").arm()
         for harmful in (version("net: int", both), version(both, "net: int")):
             assert "would be lost" in files.upgrade(harmful, "--check"), harmful
-        assert not files.upgrade(version(both, both + "; tip: int = 0"), "--check")
+        assert not files.declared(version(both, both + "; tip: int = 0"), "--check")
 
 
 MODEL = "from pydantic import BaseModel\nclass M(BaseModel, extra={!r}): net: int"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B75: no shape has a model's extras")
 def test_a_pending_timers_dict_may_become_a_model_that_keeps_all_of_it(tmp_path: Path) -> None:
     files = Files(tmp_path)
     first = files.make(ringing("dict[str, int]", "{'net': 500, 'tax': 95}"))
     with up(first, files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").arm()
-        assert not files.upgrade(ringing("M", declarations=MODEL.format("allow")), "--check")
+        model = ringing("M", declarations=MODEL.format("allow"))
+        names = re.findall(r"type-\w+", files.upgrade(model, "--check"))[:1]
+        names += re.findall(r"change-\w+", files.upgrade(f"{model}__same_types_as__ = {names}"))
+        assert not files.upgrade(f"{model}__same_types_as__ = {names}", "--check")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W154: no shape has a model's extras")
 def test_a_pending_timer_loses_no_extra_member_of_a_model(tmp_path: Path) -> None:
     files = Files(tmp_path)
     first = files.make(ringing("M", "M(net=500, tax=95)", MODEL.format("allow")))
     with up(first, files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").arm()
-        assert files.upgrade(ringing("M", declarations=MODEL.format("ignore")), "--check")
+        refusal = files.upgrade(ringing("M", declarations=MODEL.format("ignore")), "--check")
+        assert "was `M` (a model that keeps other members), and is now `M` (a model)" in refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W140: no shape marks bytes")
 def test_a_pending_timers_text_does_not_turn_into_other_bytes(tmp_path: Path) -> None:
     files = Files(tmp_path)
     first = files.make(ringing("str", "'hunter22'"))
     with up(first, files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").arm()
-        assert "would be misread" in files.upgrade(ringing("bytes"), "--check")
+        assert "was `str`, and is now `bytes`" in files.upgrade(ringing("bytes"), "--check")
 
 
 @pytest.mark.parametrize(
@@ -436,15 +428,11 @@ def test_what_a_conversion_makes_by_number_keeps_its_members(
     with up(plain, files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").write()
         assert not files.upgrade(converting(first))
-        assert not files.upgrade(converting(harmless), "--check")
-        refusal = files.upgrade(converting(harmful), "--check")
-        assert "a conversion whose results would change their meaning" in refusal
-        declaration = re.findall('__same_types_as__ = "[\\w-]+"', refusal)[0]
-        assert not files.upgrade(converting(harmful) + declaration, "--check")
+        assert CHANGED in files.upgrade(converting(harmful), "--check")
+        assert not files.declared(converting(harmless), "--check")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W141: no sample makes that member")
-def test_a_member_that_no_sample_makes_is_kept_too(tmp_path: Path) -> None:
+def test_a_member_that_few_values_make_is_kept_too(tmp_path: Path) -> None:
     def converting(members: str) -> str:
         types = f"class T(Enum): {members}\ndef by_number(code: int) -> T: return T(code)"
         return source(types, "None", "T", False, ", convert=[by_number]")
@@ -453,9 +441,8 @@ def test_a_member_that_no_sample_makes_is_kept_too(tmp_path: Path) -> None:
     plain = files.make(source("", "40", "int", False))
     with up(plain, files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").write()
-        if refusal := files.upgrade(converting("PAID = 40; VOID = 41")):
-            pytest.fail(refusal)
-        assert files.upgrade(converting("VOID = 40; PAID = 41"), "--check")
+        assert not files.upgrade(converting("PAID = 40; VOID = 41"))
+        assert CHANGED in files.upgrade(converting("VOID = 40; PAID = 41"), "--check")
 
 
 #: With this, an application writes the checkpoints of the builds that recorded no shapes.
@@ -484,7 +471,7 @@ def test_a_checkpoint_without_shapes_is_not_misread(tmp_path: Path) -> None:
             refusal = files.upgrade(f"{changed}\n__dropped__ = {others}", "--check")
             assert f"`thing{number}/a`: its field `it` could be misread" in refusal, harmful
         assert "could be misread" in (refusal := files.upgrade(first))
-        assert not files.upgrade(first + re.findall('__same_types_as__ = "\\w+"', refusal)[0])
+        assert not files.upgrade(first + re.findall(r'__same_types_as__ = \["\w+"]', refusal)[0])
         assert client.entity("thing0", "a").show() == "<T0.PAID: 2>"
 
 
@@ -505,7 +492,7 @@ def test_stored_keys_must_pass_a_new_constraint(tmp_path: Path) -> None:
     with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").write()
         assert "Expected `int` >= 1" in files.upgrade(version("gt=0"), "--check")
-        assert not files.upgrade(version("ge=0"), "--check")
+        assert not files.declared(version("ge=0"), "--check")
 
 
 @pytest.mark.parametrize("dropped", ["type", "field"])

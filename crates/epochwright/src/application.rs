@@ -171,8 +171,8 @@ impl Application {
         })
     }
 
-    /// Declares that every stored type is as it was in an earlier version, where an upgrade cannot
-    /// compare them. The upgrade that is refused without this names the `version`, or one of its types.
+    /// Declares that a change of a stored type is meant. Or, where an upgrade cannot compare them, that every
+    /// stored type is as it was in an earlier version. The upgrade that is refused without this gives the name.
     #[must_use]
     pub fn same_types_as(mut self, version: &str) -> Self {
         self.same_types_as.push(version.into());

@@ -62,32 +62,6 @@ pub trait Undeclared<T: 'static> {
 
 impl<T: 'static> Undeclared<T> for Probe<T> {}
 
-/// The first of three ways to show a member, which `(&&&Probe::<T>::NEW).show(..)` tries in this order.
-pub trait AsJson<T: serde::Serialize> {
-    fn show(&self, member: &T) -> serde_json::Value {
-        serde_json::to_value(member).unwrap_or_default()
-    }
-}
-
-impl<T: serde::Serialize> AsJson<T> for &&Probe<T> {}
-
-pub trait AsText<T: std::fmt::Debug> {
-    /// An address differs between processes.
-    fn show(&self, member: &T) -> serde_json::Value {
-        Some(format!("{member:?}")).filter(|text| !text.contains("0x")).into()
-    }
-}
-
-impl<T: std::fmt::Debug> AsText<T> for &Probe<T> {}
-
-pub trait Unshown<T> {
-    fn show(&self, _: &T) -> serde_json::Value {
-        serde_json::Value::Null
-    }
-}
-
-impl<T> Unshown<T> for Probe<T> {}
-
 /// The first of three comparisons, which `(&&&Probe::<T>::NEW).is_same(..)` tries in this order.
 pub trait ByDeclaration<T: ?Sized> {
     fn is_same(&self, a: &T, b: &T) -> bool;

@@ -1,5 +1,8 @@
 //! Values that Rust or JSON would change without a word.
 
+// As in a new project. They must spare the casts that are checked.
+#![deny(clippy::cast_possible_truncation, clippy::cast_possible_wrap, clippy::cast_sign_loss)]
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +19,7 @@ fn add_dot(out: &mut dyn std::fmt::Write) {
     out.write_char('.').unwrap();
 }
 
+#[expect(clippy::cast_sign_loss)]
 fn unsigned(amount: i64) -> u64 {
     amount as u64
 }
@@ -555,7 +559,7 @@ fn an_integer_that_a_json_value_would_round_is_rejected() {
     let echo = application.functions().iter().position(|it| it.name == "echo").unwrap();
     let check = |any: &str| {
         let arguments = format!(r#"{{"any":[{any}],"_wide":18446744073709551617}}"#);
-        application.check_arguments(FunctionId(echo as u16), arguments.as_bytes())
+        application.check_arguments(FunctionId(truncate(echo)), arguments.as_bytes())
     };
     for rounded in ["18446744073709551617", r#"{"a\"":[-9223372036854775809]}"#] {
         assert!(check(rounded).unwrap_err().contains("would be rounded"));
@@ -590,7 +594,7 @@ fn only_the_long_integers_that_would_be_rounded_are_rejected() {
 fn takes(arguments: &str) -> bool {
     let application = application!(Till);
     let take = application.functions().iter().position(|it| it.name == "take").unwrap();
-    application.check_arguments(FunctionId(take as u16), arguments.as_bytes()).is_ok()
+    application.check_arguments(FunctionId(truncate(take)), arguments.as_bytes()).is_ok()
 }
 
 #[test]

@@ -128,40 +128,14 @@ fn conversion(serde: &ast::Container) -> TokenStream {
         let sample = sample(fields.is_empty().then(|| quote!(Self::#ident {})), &quote!(Self));
         quote!((#code, #sample))
     });
-    let read = reader(serde);
+    let code = crate::code_hash::of(&serde.ident);
     let parts = serde.data.all_fields().map(|it| declared_or_not(it.ty));
     quote!(__value::Kind::Converted(__value::Conversion {
         source: ::std::boxed::Box::new(#source),
         can_fail: #can_fail,
-        read: ::core::option::Option::Some(#read),
+        code: #code,
         variants: ::std::vec![#(#variants),*],
         parts: ::std::vec![#(#parts),*],
-    }))
-}
-
-/// A closure that decodes a sample, and shows its members.
-fn reader(serde: &ast::Container) -> TokenStream {
-    let arm = |path: TokenStream, prefix: String, fields: &[ast::Field]| {
-        let members = fields.iter().map(|it| &it.member);
-        let names = members.clone().map(|it| prefix.clone() + &code_name(it));
-        let bound = Vec::from_iter((0..fields.len()).map(|at| format_ident!("__{at}")));
-        let types = fields.iter().map(|it| it.ty);
-        quote!(#path { #(#members: #bound),* } => ::std::vec![
-            #((#names, (&&&::epochwright::glue::probe::Probe::<#types>::NEW).show(#bound))),*
-        ],)
-    };
-    let arms = match &serde.data {
-        ast::Data::Struct(_, fields) => arm(quote!(Self), String::new(), fields),
-        ast::Data::Enum(variants) => {
-            TokenStream::from_iter(variants.iter().map(|ast::Variant { ident, fields, .. }| {
-                arm(quote!(Self::#ident), format!("{ident}."), fields)
-            }))
-        }
-    };
-    quote!(|__sample| ::epochwright::glue::samples::decoded::<Self>(__sample, |__it| {
-        #[allow(unused_imports)]
-        use ::epochwright::glue::probe::{AsJson as _, AsText as _, Unshown as _};
-        match __it { #arms _ => ::std::vec::Vec::new() }
     }))
 }
 

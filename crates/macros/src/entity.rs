@@ -213,22 +213,20 @@ impl Field {
         }
         let earlier_shapes = (0..convert.len()).map(|at| {
             let (first, later) = (&convert[at], &convert[at + 1..]);
+            let code = crate::code_hash::of(first);
             // Only its result may say which type a generic conversion takes.
-            let typed = quote! {
+            quote!({
                 let __first = #first;
                 let _: ::core::option::Option<#value_type> = ::core::option::Option::None.map(__first)#(.map(#later))*;
-            };
-            quote!({
-                #typed
-                ::epochwright::glue::earlier_shape(::epochwright::glue::value::Type::of_parameter(&__first), |__sample| {
-                    #typed
-                    ::epochwright::glue::samples::converted(__sample, __first)
-                })
+                let __type = ::epochwright::glue::value::Type::of_parameter(&__first);
+                ::epochwright::glue::shape(__type, ::core::option::Option::Some(#code))
             })
         });
         let current =
             quote_spanned!(ty.span()=> ::epochwright::glue::value::Type::of::<#value_type>());
-        let shapes = earlier_shapes.chain([quote!(::epochwright::glue::shape(#current))]).collect();
+        let shapes = earlier_shapes
+            .chain([quote!(::epochwright::glue::shape(#current, ::core::option::Option::None))])
+            .collect();
         let field_type = match is_map {
             true => quote!(::epochwright::glue::FieldType::Json),
             false => quote!(::epochwright::glue::field_type(#current)),

@@ -8,6 +8,7 @@
 mod action;
 mod body;
 mod casts;
+mod code_hash;
 mod declare;
 mod entity;
 mod functions;

@@ -76,6 +76,8 @@ impl Index {
             ids.reverse();
             let shape =
                 (field.kind == ValueKind::Alias).then(|| application.shape(&entity, ids[0]));
+            // Its outline would start a new build for any edit of a `from`.
+            let shape = shape.map(|it| it.lines().next().unwrap_or_default());
             append(&mut identity, &(ids[0], field.kind, &field.default, shape));
             (field, ids)
         }));

@@ -1,11 +1,10 @@
 //! The [schemas](super::schema) of the versions that have run, which each checkpoint records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::application::{Application, FunctionId, is_hash_of, version_hash};
-use super::field::FieldId;
 use super::result_type;
 use super::schema::{Claim, FieldSchema, Named, TypeSchema};
 use super::shape::Shape;
@@ -52,8 +51,7 @@ impl SchemaHistory {
             let known = known.filter(|_| self.last_version() == Some(version)).cloned();
             let results = Vec::from_iter(known.or_else(|| results_entry(&new.name, application)));
             new.parts = [fields, shapes, arguments, placement, results].concat();
-            let former = former_entry(old, &new.parts);
-            new.parts.extend(former);
+            new.parts.extend(declared_entry(application));
         }
         let mut versions = self.versions.clone();
         versions.retain(|other| *other != version);
@@ -125,55 +123,18 @@ pub(crate) fn argument_shapes(recorded: &[FieldSchema]) -> Option<BTreeMap<&str,
     Some(parts.as_chunks().0.iter().map(|[name, shape]| (&name[..], &shape[..])).collect())
 }
 
-/// One more such field, if a type says less now than it once did. Its parts are [subjects](Subject), each
-/// followed by one of its former shapes.
-const FORMER: &str = "\0\0former";
+/// One more such field, if the version [declares](Application::same_types_as) changes. Its parts are their names,
+/// which also let the version before it return.
+const DECLARED: &str = "\0\0declared";
 
-/// What has a shape.
-#[derive(Clone, Copy)]
-pub(crate) enum Subject<'a> {
-    Field(FieldId),
-    Arguments(&'a str),
-}
-
-impl Subject<'_> {
-    fn name(self) -> String {
-        match self {
-            Self::Field(id) => id.0.to_string(),
-            Self::Arguments(function) => format!("{function}()"),
-        }
-    }
-
-    pub(crate) fn former_shapes(self, recorded: &[FieldSchema]) -> Vec<&str> {
-        let name = self.name();
-        all_former(recorded).filter(|it| it.0 == name).map(|(_, shape)| shape).collect()
-    }
-}
-
-fn all_former(recorded: &[FieldSchema]) -> impl Iterator<Item = (&str, &str)> {
-    let parts = recorded.iter().find(|it| it.stored == FORMER).map_or(&[][..], |it| &it.parts);
-    parts.as_chunks().0.iter().map(|[subject, shape]| (&subject[..], &shape[..]))
-}
-
-fn shapes_by_subject(recorded: &[FieldSchema]) -> BTreeMap<String, &str> {
-    let of_fields = fields(recorded).flat_map(|it| it.ids().zip(shapes_of(recorded, it)));
-    let of_fields = of_fields.map(|(id, shape)| (Subject::Field(id).name(), &shape[..]));
-    let of_functions = argument_shapes(recorded).into_iter().flatten();
-    of_fields.chain(of_functions.map(|(name, it)| (Subject::Arguments(name).name(), it))).collect()
-}
-
-fn former_entry(old: &[FieldSchema], new: &[FieldSchema]) -> Option<FieldSchema> {
-    let (last, now) = (shapes_by_subject(old), shapes_by_subject(new));
-    let all = all_former(old).chain(last.iter().map(|(subject, shape)| (&subject[..], *shape)));
-    let kept = BTreeSet::from_iter(all.filter(|&(subject, was)| {
-        let is = now.get(subject).copied().or(subject.ends_with(')').then_some(Shape::PLAIN));
-        is.filter(|is| *is != was).is_some_and(|is| {
-            matches!([was, is].map(Shape::parse), [Ok(was), Ok(is)] if was.is_forgotten_by(&is))
-        })
-    }));
-    let parts = Vec::from_iter(kept.into_iter().flat_map(<[&str; 2]>::from).map(String::from));
-    let (name, stored) = (String::new(), FORMER.into());
+fn declared_entry(application: &dyn Application) -> Option<FieldSchema> {
+    let names = application.same_types_as().iter().filter(|it| it.starts_with("change-"));
+    let (name, stored, parts) = (String::new(), DECLARED.into(), Vec::from_iter(names.cloned()));
     (!parts.is_empty()).then_some(Named { name, stored, claim: Claim::Explicit, parts })
+}
+
+pub(crate) fn declared_changes(recorded: &[FieldSchema]) -> &[String] {
+    recorded.iter().find(|it| it.stored == DECLARED).map_or(&[], |it| &it.parts)
 }
 
 /// One more such field, if the application has actions. Its one part has the [result types](result_type), as JSON.

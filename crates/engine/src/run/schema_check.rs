@@ -13,7 +13,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use self::meaning::Meaning;
+use self::meaning::{Meaning, Versions};
 use crate::indexes::Converted;
 use crate::model::action::{PENDING, STUCK, TYPE};
 use crate::model::application::live_types;
@@ -23,7 +23,9 @@ use crate::model::job;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, OUTBOX};
 use crate::model::row::small_fields;
-use crate::model::schema_history::{Subject, argument_shapes, fields, separator, shapes_of};
+use crate::model::schema_history::{
+    argument_shapes, declared_changes, fields, separator, shapes_of,
+};
 use crate::model::shape::Encoded;
 use crate::model::timer::{TIMERS, Timer};
 use crate::run::Catalog;
@@ -77,8 +79,6 @@ struct StoredField {
     /// All the IDs of its field, by the number of conversions.
     ids: Vec<FieldId>,
     meaning: Meaning,
-    /// Why the conversions that they still need would make something else of them.
-    results: Result<(), String>,
 }
 
 /// The type that reads stored data now, if any, or why none can.
@@ -296,35 +296,32 @@ impl StoredType {
     fn new(old_type: &TypeSchema, application: &dyn Application, history: &SchemaHistory) -> Self {
         let is_return = history.has_run(application);
         let new_type = successor("type", old_type, application.schema(), is_return);
+        let versions =
+            Versions { application, history, declared_last: declared_changes(&old_type.parts) };
         let mut by_id = BTreeMap::new();
         for old in fields(&old_type.parts) {
             for (conversions, id) in old.ids().enumerate() {
-                let (mut meaning, mut results) = (Meaning::Same, Ok(()));
+                let mut meaning = Meaning::SAME;
                 let reader = new_type.clone().and_then(|new_type| {
                     let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
                     let Some(new) = successor("field", old, parts, is_return)? else {
                         return Ok(None);
                     };
                     check_conversions(old, new, id, is_return)?;
-                    let was = shapes_of(&old_type.parts, old).get(conversions).map(String::as_str);
-                    let former = &Subject::Field(id).former_shapes(&old_type.parts);
-                    meaning = Meaning::new(
-                        was,
-                        application.shape(name, id),
-                        former,
-                        application,
-                        history,
-                    )?;
-                    if !is_return {
-                        let shapes = shapes_of(&old_type.parts, old).iter().zip(old.ids());
-                        let shapes = shapes.map(|(was, id)| [was, application.shape(name, id)]);
-                        let needed = Vec::from_iter(shapes.skip(conversions));
-                        results = meaning::check_results(&needed, application);
+                    let subject = format!("{}.{}", old_type.stored, old.stored);
+                    let shapes = shapes_of(&old_type.parts, old);
+                    let was = shapes.get(conversions).map(String::as_str);
+                    meaning = versions.meaning(&subject, was, application.shape(name, id))?;
+                    // Its values also pass through each later type and conversion.
+                    let kept = old.ids().zip(new.ids()).take_while(|(was, is)| was == is);
+                    for (was, (id, _)) in shapes.iter().zip(kept).skip(conversions + 1) {
+                        let later = versions.check_rule(&subject, was, application.shape(name, id));
+                        meaning.rule = meaning.rule.clone().and(later);
                     }
                     Ok(Some(name.clone()))
                 });
                 let (name, ids) = (old.name.clone(), old.ids().collect());
-                by_id.insert(id, StoredField { name, reader, ids, meaning, results });
+                by_id.insert(id, StoredField { name, reader, ids, meaning });
             }
         }
         let reader = new_type.map(|new| new.map(|new| new.name.clone()));
@@ -333,9 +330,8 @@ impl StoredType {
         let own = all.filter(|(_, it)| matches!(&reader, Ok(Some(name)) if *name == it.entity));
         let functions = BTreeMap::from_iter(own.map(|(id, function)| {
             let was = recorded.as_ref().map(|it| *it.get(&*function.name).unwrap_or(&Shape::PLAIN));
-            let former = &Subject::Arguments(&function.name).former_shapes(&old_type.parts);
-            let meaning =
-                Meaning::new(was, application.arguments_shape(id), former, application, history);
+            let subject = format!("{}.{}", old_type.stored, function.name);
+            let meaning = versions.meaning(&subject, was, application.arguments_shape(id));
             (function.name.clone(), (id, meaning))
         }));
         let live = reader.as_ref().ok().and_then(Option::as_deref);
@@ -348,7 +344,7 @@ impl StoredType {
             functions,
             receivers: BTreeMap::new(),
         };
-        new.find_receivers(old_type, application, history);
+        new.find_receivers(old_type, versions);
         new
     }
 
@@ -376,8 +372,7 @@ impl StoredField {
             format_args!("its field `{}`", self.name),
             Encoded::Stored(value),
             "Give it its old type back, or a conversion from that type",
-        )?;
-        self.results.as_ref().copied().map_err(|it| format!("its field `{}` {it}", self.name))
+        )
     }
 }
 

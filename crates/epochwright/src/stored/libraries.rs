@@ -119,7 +119,7 @@ declare! {
     [T: Value + PartialEq] RangeInclusive<T> => Kind::Converted(Conversion {
         source: limits::<T>(&["start", "end"]).into(),
         can_fail: false,
-        read: None,
+        code: "",
         variants: Vec::new(),
         parts: vec![Type::of::<T>()],
     }), |a, b| (!ALL || a == b) && same_items::<ALL, _>([a.start(), a.end()], [b.start(), b.end()]);

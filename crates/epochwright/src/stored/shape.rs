@@ -11,29 +11,22 @@ use std::collections::BTreeMap;
 use epochwright_engine::Shape;
 use epochwright_engine::shape::{self, Form, Node, Record, Tag};
 
-use super::samples::readings;
-use super::value::{Body, Conversion, Kind, Member, Presence, Read, Style, Tagging, Type, Variant};
+use super::outline::outline;
+use super::value::{Body, Conversion, Kind, Member, Presence, Style, Tagging, Type, Variant};
 
-/// The result is [`Shape::PLAIN`] if the stored bytes say all that there is.
-pub fn shape(ty: Type) -> String {
+/// That of one of a field's types, with its outline. `conversion` is the hash of the code that converts it.
+pub fn shape(ty: Type, conversion: Option<&str>) -> String {
     let mut nodes = Nodes::default();
     nodes.index(ty);
     let is_needed = nodes.all.iter().any(has_meaning);
-    nodes.finish(is_needed)
-}
-
-/// The same for the parameter of one of a field's conversions, which `convert` runs.
-pub fn earlier_shape(ty: Type, convert: Read) -> String {
-    let mut nodes = Nodes::default();
-    nodes.index(ty);
-    nodes.all[0].converted = readings(&Kind::Pointer(ty), convert);
-    nodes.finish(true)
+    outline(vec![(String::new(), ty)], conversion).after(&nodes.finish(is_needed))
 }
 
 /// The same for a function's arguments. Their own names are no reason for a shape, and what stands in
 /// for a missing one is the function's affair.
 pub fn arguments_shape(names: &[&str], types: Vec<Type>) -> String {
-    let mut nodes = Nodes::default();
+    let links = names.iter().zip(&types).map(|(name, ty)| (format!("({name})"), *ty));
+    let (outline, mut nodes) = (outline(links.collect(), None), Nodes::default());
     nodes.add(|nodes, node| {
         let members = names.iter().zip(types).map(|(name, ty)| named(&[name], nodes.index(ty)));
         node.records.push(Record { members: members.collect(), ..Record::default() });
@@ -41,7 +34,7 @@ pub fn arguments_shape(names: &[&str], types: Vec<Type>) -> String {
     // A field is compared with its bytes, which shows what these would lose.
     let may_lose = |node: &Node| node.float_bits.is_some() || node.is_set;
     let is_needed = nodes.all[1..].iter().any(|node| has_meaning(node) || may_lose(node));
-    nodes.finish(is_needed)
+    outline.after(&nodes.finish(is_needed))
 }
 
 fn has_meaning(node: &Node) -> bool {
@@ -164,12 +157,6 @@ impl Nodes {
 
     fn describe_conversion(&mut self, ty: Type, conversion: Conversion, node: &mut Node) {
         let first = node.forms.len();
-        if let Some(read) = conversion.read.filter(|_| node.readings.is_empty()) {
-            node.readings = readings(&conversion.source, read);
-        }
-        if conversion.can_fail {
-            node.validators.push(format!("try_from {}", node.validators.len()));
-        }
         self.describe_kind(ty, *conversion.source, node);
         for form in node.forms[first..].iter_mut().filter(|_| conversion.can_fail) {
             form.condition.get_or_insert_with(|| "try_from".into());
@@ -296,7 +283,7 @@ impl Nodes {
 const NIL: [u8; 1] = [0xc0];
 
 /// The name of a type without its modules.
-fn short_name(ty: Type) -> String {
+pub(super) fn short_name(ty: Type) -> String {
     let words = ty.name.split_inclusive(['<', '>', ',', '(', '[']);
     words.filter_map(|word| word.rsplit("::").next()).collect()
 }

@@ -133,7 +133,7 @@ pub struct Body {
     pub has_tag: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Style {
     Unit,
     Newtype,
@@ -150,7 +150,7 @@ pub struct Member {
     pub default: Option<MakeSample>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Presence {
     Always,
     /// It may be left out of what is written.
@@ -166,7 +166,7 @@ pub struct Variant {
     pub body: Body,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Tagging {
     External,
     Internal { tag: &'static str },
@@ -187,8 +187,8 @@ pub struct Conversion {
     /// What reads the stored value.
     pub source: Box<Kind>,
     pub can_fail: bool,
-    /// It shows the members of the value that the application's code makes.
-    pub read: Option<Read>,
+    /// A hash of the application's code for that.
+    pub code: &'static str,
     /// An enum's variants by their names in the code, with the value of each that has no content.
     pub variants: Vec<(&'static str, Option<MakeSample>)>,
     /// The types of its own members, which need not declare anything.
@@ -197,9 +197,6 @@ pub struct Conversion {
 
 /// It runs the application's code, such as a `Default`.
 pub type MakeSample = fn() -> Sample;
-
-/// Runs the application's code on a stored value. It returns `None` if that refuses the value.
-pub type Read = fn(&[u8]) -> Option<serde_json::Value>;
 
 /// One value that a declaration names.
 pub struct Sample {

@@ -33,8 +33,25 @@ impl Cluster {
         cluster
     }
 
+    /// Declares each change, and vouches for all code. So it shows what is refused even then.
     fn try_upgrade(&mut self, next: Application) -> Result<(), String> {
-        let next = epochwright_engine::actions::install(Arc::new(next));
+        let next = Arc::new(next);
+        let Err(refusal) = self.try_as_it_is(next.clone()) else { return Ok(()) };
+        let reasons = ["may only gain members", "cannot be seen in full", "the last release"];
+        let name =
+            refusal.rsplit('"').nth(1).filter(|_| reasons.iter().any(|it| refusal.contains(it)));
+        let next = Arc::into_inner(next).unwrap();
+        let is_new = |it: &&str| {
+            !epochwright_engine::Application::same_types_as(&next).contains(&(*it).into())
+        };
+        match name.filter(is_new) {
+            Some(name) => self.try_upgrade(next.same_types_as(name)),
+            None => Err(refusal),
+        }
+    }
+
+    fn try_as_it_is(&mut self, next: Arc<Application>) -> Result<(), String> {
+        let next = epochwright_engine::actions::install(next);
         // As workers do, it reads the state through only for another version.
         let is_other = |engine: &Engine| engine.application().version() != next.version();
         if self.engines.engines.iter().any(is_other) {
@@ -552,7 +569,8 @@ fn another_version_exports_only_the_data_that_the_workers_have() {
     let without_type = || first().dropped(["purse"]);
     let without_field = || version!(Purse(dropped = ["funds"]) { funds: u64 });
     let mut cluster = Cluster::new(first(), "7");
-    assert_eq!(cluster.check_export(version!(Purse() { funds: i64 })), Ok(()));
+    assert_eq!(cluster.check_export(first().with_version("2")), Ok(()));
+    assert!(cluster.check_export(version!(Purse() { funds: i64 })).is_err());
     assert!(cluster.check_export(without_type()).is_err());
     assert!(cluster.check_export(without_field()).is_err());
     assert!(cluster.check_export(version!(Wallet() { funds: u64 }).dropped(["purse"])).is_err());
@@ -782,8 +800,8 @@ fn a_variant_whose_name_is_not_stored_does_not_become_another() {
     untagged!(Old: Paid(u64) Note(String));
     untagged!(Appended: Paid(u64) Note(String) Flag(bool));
     untagged!(Inserted: Refunded(u32) Paid(u64) Note(String));
-    assert!(is_accepted!(5, Option<Old> => Option<Appended>));
-    assert!(is_accepted!("null", Option<Old> => Option<Inserted>));
+    assert!(is_accepted!(5, Option<Old> => Option<Old>));
+    assert!(!is_accepted!(5, Option<Old> => Option<Appended>));
     assert!(!is_accepted!(5, Option<Old> => Option<Inserted>));
 }
 
@@ -803,7 +821,13 @@ fn a_value_of_an_untagged_enum_stays_with_its_variant() {
                 First($new_first),
                 Second($new_second),
             }
-            is_accepted!($value, Option<Old> => Option<New>)
+            let (old, new) = (|| version!(Purse() { it: Option<Old> }), || version!(Purse() { it: Option<New> }));
+            let mut cluster = Cluster::new(old(), &$value.to_string());
+            assert!(cluster.try_upgrade(new()).is_err());
+            // An earlier release recorded no outline, which leaves only the values to compare.
+            let shape = declarations::shape::<Option<Old>>();
+            cluster.history = SchemaHistory::default().with(&WithShape(old(), shape));
+            cluster.try_upgrade(new()).is_ok()
         }};
     }
     assert!(is_kept!(5, (u8, u64) => (u32, u64)));
@@ -1275,7 +1299,7 @@ fn a_stored_name_stays_with_its_variant_or_member() {
 
     assert!(may_redefine!(r#""Paid""#,
         enum T { Paid, Void } => enum T { New, Void, #[serde(rename = "Paid")] Settled }));
-    assert!(may_redefine!(r#""C""#,
+    assert!(!may_redefine!(r#""C""#,
         enum T { A, #[serde(untagged)] Other(String) } =>
         enum T { A, B, #[serde(untagged)] Other(String) }));
     assert!(may_redefine!(r#"{"row":1}"#,
@@ -1563,7 +1587,7 @@ fn an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result() {
         ("long stored value", format!("{:5000}", "ada")),
         ("both long", "a".repeat(500)),
     ];
-    // No sample shows this edit, so only the index can.
+    // Not even a declaration lets this edit pass.
     let edited = || {
         converting!(|it| it.trim().to_owned()
             + if it.trim_matches(['a', 'd', ' ']).is_empty() { "@x" } else { "" })

@@ -7,7 +7,7 @@ use rmpv::Value;
 use super::nodes::{Form, Member, Node, Record, Tag};
 use super::{
     Encoded, Shape, has_top_bit, includes, is_described, is_same_scalar, key_forms, member_of,
-    parse_stored, readings,
+    parse_stored,
 };
 
 /// What a comparison lets pass.
@@ -16,7 +16,6 @@ pub(crate) struct Trust {
     /// The new version has run before.
     pub(crate) is_return: bool,
     pub(crate) opaque_parts: bool,
-    pub(crate) edited_code: bool,
 }
 
 impl Shape {
@@ -29,25 +28,7 @@ impl Shape {
         }
         let shapes =
             Shapes { old: self, new, trust, is_arguments, was_inferred, is_observed: false };
-        let stored = stored.parse()?;
-        shapes.check(&stored, Some(0), Some(0))?;
-        if self.has_alternatives() || new.has_alternatives() {
-            self.check_classes(new, &stored)?;
-        }
-        Ok(())
-    }
-
-    /// The same for one part of a value, which these two nodes read.
-    pub(super) fn check_part(
-        &self,
-        new: &Self,
-        part: &Value,
-        [was, is]: [Option<usize>; 2],
-    ) -> Result<(), String> {
-        let trust = Trust { is_return: false, opaque_parts: true, edited_code: false };
-        let (is_arguments, was_inferred, is_observed) = Default::default();
-        Shapes { old: self, new, trust, is_arguments, was_inferred, is_observed }
-            .check(part, was, is)
+        shapes.check(&stored.parse()?, Some(0), Some(0))
     }
 
     /// The variants of an untagged enum that may have read `stored`, each with the conditions for that.
@@ -89,7 +70,7 @@ impl Shape {
     }
 
     /// The outermost types with names, in or at this one.
-    pub(super) fn type_names(&self, index: Option<usize>) -> BTreeSet<&str> {
+    fn type_names(&self, index: Option<usize>) -> BTreeSet<&str> {
         let (mut names, mut seen, mut open) = (BTreeSet::new(), BTreeSet::new(), vec![index]);
         while let Some(index) = open.pop() {
             let Some(node) = self.node(index).filter(|_| seen.insert(index)) else { continue };
@@ -134,14 +115,6 @@ impl Shapes<'_> {
             return if self.trust.opaque_parts { Ok(()) } else { Err(Shape::OPAQUE.into()) };
         }
         self.check_parts(stored, old, new)?;
-        let own =
-            || readings::change(&old.readings, &new.readings, true).filter(|_| !stored.is_nil());
-        if !self.trust.edited_code
-            && let Some(change) =
-                readings::change(&old.converted, &new.converted, false).or_else(own)
-        {
-            return Err(format!("{}: {change}", Shape::EDITED));
-        }
         if self.was_inferred
             && !self.trust.opaque_parts
             && let Some(gap) = old.gap(new, self.new, stored, self.is_observed)
@@ -187,7 +160,7 @@ impl Shapes<'_> {
         if self.is_arguments
             && let Some(part) = is.and_then(|is| old.part_passed_over(new, is, stored))
         {
-            return Err(format!("its part `{part}` would be lost"));
+            return Err(format!("its part `{part}{}", Shape::PASSED_OVER));
         }
         match stored {
             Value::Array(items) => items.iter().enumerate().try_for_each(|(at, item)| {
@@ -211,7 +184,7 @@ impl Shapes<'_> {
                     let members = [was.named(name), is.named(name)];
                     check_owner([was, is], members)?;
                     if self.is_arguments && matches!(members, [Some(_), None]) && !value.is_nil() {
-                        return Err(format!("its part `{name}` would be lost"));
+                        return Err(format!("its part `{name}{}", Shape::PASSED_OVER));
                     }
                 }
                 self.check(value, old.value(was, key), new.value(is, key))
@@ -501,7 +474,7 @@ impl Node {
     }
 
     /// Fails if `stored` is a member of this enum, and another one of the `new` enum.
-    pub(super) fn check_member(&self, new: &Self, stored: &Value) -> Result<(), String> {
+    fn check_member(&self, new: &Self, stored: &Value) -> Result<(), String> {
         let bits = stored.as_u64().filter(|_| self.is_flag).unwrap_or(0);
         let is_in = |value: &serde_json::Value| {
             is_described(stored, value)
@@ -541,7 +514,7 @@ impl Node {
 }
 
 impl Form {
-    pub(super) fn takes(&self, value: &Value) -> bool {
+    fn takes(&self, value: &Value) -> bool {
         let is_within =
             |it: f64| self.min.is_none_or(|min| it >= min) && self.max.is_none_or(|max| it <= max);
         let is_of_kind = match (&self.kind[..], value) {

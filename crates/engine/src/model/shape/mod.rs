@@ -6,17 +6,14 @@
 //! not have it. So each version describes its types, the [history](crate::SchemaHistory) keeps that, and
 //! an upgrade reads every stored value by both descriptions.
 //!
-//! The last version's shape is enough, unless it says less than a `former` one: when that version took over, all the stored values had the same
+//! The last version's shape is enough: when that version took over, all the stored values had the same
 //! meaning for it as for the one before. Early builds recorded no shapes. A value of theirs is taken over
 //! only if it needs none, or if the new version [has the same types](crate::Application::same_types_as).
 
 mod comparison;
-mod former;
 mod inferred;
 pub mod nodes;
-mod readings;
-mod results;
-mod unions;
+pub mod outline;
 mod unrecorded;
 
 use std::borrow::Cow;
@@ -28,6 +25,7 @@ use serde_json::value::RawValue;
 
 pub(crate) use self::comparison::Trust;
 use self::nodes::{Member, Node, Record};
+use self::outline::Outline;
 
 /// A type and all the types inside it, which refer to each other by their index. It is stored as JSON.
 #[derive(Default, Serialize, Deserialize)]
@@ -128,6 +126,22 @@ fn is_described(value: &Value, described: &serde_json::Value) -> bool {
     }
 }
 
+/// It leaves out the empty parts, since every checkpoint has the shapes.
+fn short_json(nodes: &impl Serialize) -> String {
+    fn shorten(list: &mut serde_json::Value) {
+        for parts in list.as_array_mut().into_iter().flatten().filter_map(|it| it.as_object_mut()) {
+            parts.retain(|key, it| {
+                let is_off = *it == false && key != "is_signed";
+                !(is_off || it.is_null() || it.as_array().is_some_and(Vec::is_empty))
+            });
+            parts.values_mut().for_each(shorten);
+        }
+    }
+    let mut nodes = serde_json::to_value(nodes).expect("JSON has every part of a node");
+    shorten(&mut nodes);
+    nodes.to_string()
+}
+
 impl Shape {
     /// That of a type whose stored bytes say all that there is.
     pub const PLAIN: &str = "[]";
@@ -135,33 +149,17 @@ impl Shape {
     /// Why a value is refused in a part that one of the two shapes does not describe.
     pub(crate) const OPAQUE: &str = "a version does not declare what its values mean";
 
-    /// Why a value is refused that other code reads now.
-    pub(crate) const EDITED: &str = "the code that reads it has changed";
+    /// Ends the reason for refusing an argument's part for which the new type has no member.
+    pub(crate) const PASSED_OVER: &str = "` would be lost";
 
     /// The empty text says nothing about its type.
     pub fn parse(text: &str) -> Result<Self, String> {
-        if text.is_empty() {
-            return Ok(Self::default());
-        }
+        let Some(text) = text.lines().next() else { return Ok(Self::default()) };
         serde_json::from_str(text).map_err(|error| format!("it cannot be compared: {error}"))
     }
 
-    /// Its JSON. That leaves out the empty parts, since every checkpoint has the shapes.
     pub fn to_text(&self) -> String {
-        fn shorten(list: &mut serde_json::Value) {
-            for parts in
-                list.as_array_mut().into_iter().flatten().filter_map(|it| it.as_object_mut())
-            {
-                parts.retain(|key, it| {
-                    let is_off = *it == false && key != "is_signed";
-                    !(is_off || it.is_null() || it.as_array().is_some_and(Vec::is_empty))
-                });
-                parts.values_mut().for_each(shorten);
-            }
-        }
-        let mut nodes = serde_json::to_value(self).expect("JSON has every part of a node");
-        shorten(&mut nodes);
-        nodes.to_string()
+        short_json(self)
     }
 
     /// Whether `new` says the same about every value of this shape. Only its enums may have gained members.
@@ -171,7 +169,7 @@ impl Shape {
         }
         let without_names = |node: &Node| {
             let mut parts = serde_json::json!(node);
-            for part in ["names", "tags", "readings", "validators", "alternatives"] {
+            for part in ["names", "tags", "validators"] {
                 parts[part] = Default::default();
             }
             parts
@@ -180,7 +178,6 @@ impl Shape {
             && self.0.iter().zip(&new.0).all(|(old, new)| {
                 old.names.iter().all(|it| new.names.contains(it))
                     && new.tags.starts_with(&old.tags)
-                    && readings::change(&old.readings, &new.readings, true).is_none()
                     && without_names(old) == without_names(new)
             })
     }
@@ -197,25 +194,19 @@ impl Shape {
         !arguments.validators.is_empty() && !parts.iter().any(has_meaning)
     }
 
-    /// Whether code may refuse a value that the `old` type took. Ask only if that [is kept](Self::is_kept_by).
-    pub(crate) fn is_stricter_than(&self, old: &Self) -> bool {
-        let plain = Node::default();
-        self.0.iter().zip(old.0.iter().chain(std::iter::repeat(&plain))).any(|(new, old)| {
-            new.validators.iter().any(|it| !old.validators.contains(it))
-                || readings::refuses_more(&old.readings, &new.readings)
-        })
-    }
-
     /// The shape `old` of a function's only parameter, with the name that this has in the shape `new`.
     pub(crate) fn with_parameter_of(old: &str, new: &str) -> Option<String> {
         fn only(shape: &mut Shape) -> Option<&mut Member> {
             let members = &mut shape.0.first_mut()?.records.first_mut()?.members;
             if let [member] = &mut members[..] { Some(member) } else { None }
         }
-        let (mut old, mut new) = (Self::parse(old).ok()?, Self::parse(new).ok()?);
-        let (was, is) = only(&mut old).zip(only(&mut new)).filter(|it| it.0.name != it.1.name)?;
-        (was.name, was.code) = (is.name.clone(), is.code.clone());
-        Some(old.to_text())
+        let (mut shape, mut theirs) = (Self::parse(old).ok()?, Self::parse(new).ok()?);
+        if let Some((was, is)) = only(&mut shape).zip(only(&mut theirs)) {
+            (was.name, was.code) = (is.name.clone(), is.code.clone());
+        }
+        let Some(mut outline) = Outline::parse(old).ok()? else { return Some(shape.to_text()) };
+        outline.take_parameter_of(&Outline::parse(new).ok()??);
+        Some(outline.after(&shape.to_text()))
     }
 
     /// Whether a type of the same shape may still take a value for something else.

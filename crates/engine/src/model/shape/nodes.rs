@@ -6,11 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Shape;
 
-/// By a name for each sample, its result in JSON. That is [`REFUSED`] if there was none.
-pub type Readings = BTreeMap<String, serde_json::Value>;
-
-pub const REFUSED: &str = "$refused";
-
 /// One type. A union fills in a part for each of its alternatives.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -31,9 +26,6 @@ pub struct Node {
     pub has_all_tags: bool,
     /// Their types.
     pub variants: Vec<usize>,
-    /// The classes of a union among which Pydantic chooses, in their order.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub alternatives: Vec<Alternative>,
     /// The values that it takes, if an untagged enum depends on that. Without any it takes all.
     pub forms: Vec<Form>,
     /// For an integer of 128 bits, which is stored as 16 bytes.
@@ -58,13 +50,7 @@ pub struct Node {
     pub unstored: Vec<Vec<u8>>,
     /// Nothing says what its values mean, apart from those among the names.
     pub is_opaque: bool,
-    /// If the application's code reads its values: what that made of some samples.
-    #[serde(skip_serializing_if = "Readings::is_empty")]
-    pub readings: Readings,
-    /// On the first node of a conversion's parameter: the same for that conversion.
-    #[serde(skip_serializing_if = "Readings::is_empty")]
-    pub converted: Readings,
-    /// Identifies each piece of the application's code that may refuse one of its values.
+    /// Only in a shape of commit b852ea0f: the application's code that may refuse one of its values.
     pub validators: Vec<String>,
     /// On the first node: the shape is that of a Rust type's declaration.
     pub is_declared: bool,
@@ -86,39 +72,6 @@ pub struct Tag {
     pub names: Vec<String>,
     /// The member that holds the name. Without one, the name is the whole value, or a map's key.
     pub key: Option<String>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Alternative {
-    /// It is empty unless this is a record or an enum.
-    pub title: String,
-    /// Its place among the node's records.
-    pub record: Option<usize>,
-    /// Those of an enum's members.
-    pub values: Vec<serde_json::Value>,
-    pub members: Vec<Slot>,
-    pub keeps_other_members: bool,
-    /// It may refuse a value that fits its members.
-    pub has_checks: bool,
-    /// It may take any value.
-    pub is_opaque: bool,
-    /// Even so, it takes no map.
-    pub refuses_maps: bool,
-}
-
-/// A member of an [`Alternative`].
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Slot {
-    pub name: String,
-    /// Within one shape, members with the same number take the same values.
-    pub hint: usize,
-    pub is_required: bool,
-    /// Values that fit it exactly.
-    pub forms: Vec<Form>,
-    /// If there are any, it takes no other values without changing them.
-    pub limits: Vec<Form>,
 }
 
 /// Some values of one of JSON's types, or of `any`.

@@ -1,14 +1,15 @@
 //! Whether a version can finish an action that another has started.
 
-use super::{Meaning, SchemaCheck, StoredType, Unreadable};
+use super::meaning::{Comparison, Meaning, Versions};
+use super::{SchemaCheck, StoredType, Unreadable};
 use crate::model::action::{
     Given, Outcome, Record, State, continuation_arguments, split_queue_key, start_function,
 };
 use crate::model::key::EntityKey;
 use crate::model::result_type;
-use crate::model::schema_history::{Subject, argument_shapes, result_types};
+use crate::model::schema_history::{argument_shapes, result_types};
 use crate::run::Catalog;
-use crate::{Application, FunctionId, SchemaHistory, Shape, TypeSchema};
+use crate::{FunctionId, Shape, TypeSchema};
 
 const REMEDY: &str = "Keep it as it was until `actions list` shows none that need it, and give the \
                       new one another name";
@@ -19,17 +20,11 @@ pub(super) struct Receiver {
     /// Both hold if the old build recorded nothing about them.
     took_a_result: bool,
     keeps_its_type: bool,
-    /// A validator may refuse a result that the old type took.
-    is_stricter: bool,
 }
 
 impl StoredType {
-    pub(super) fn find_receivers(
-        &mut self,
-        old_type: &TypeSchema,
-        application: &dyn Application,
-        history: &SchemaHistory,
-    ) {
+    pub(super) fn find_receivers(&mut self, old_type: &TypeSchema, versions: Versions) {
+        let application = versions.application;
         let Ok(Some(entity)) = &self.reader else { return };
         let (shapes, types) = (argument_shapes(&old_type.parts), result_types(&old_type.parts));
         for (name, new) in result_type::all_of(application, entity) {
@@ -38,15 +33,9 @@ impl StoredType {
             let is = application.arguments_shape(id);
             let renamed = was.and_then(|was| Shape::with_parameter_of(was, is));
             let old = types.as_ref().map_or(Some(&new), |it| it.get(&name));
-            let former = &Subject::Arguments(&name).former_shapes(&old_type.parts);
-            let is_stricter = types.is_some()
-                && matches!([was.unwrap_or(is), is].map(Shape::parse), [Ok(was), Ok(is)] if is.is_stricter_than(&was));
+            let subject = format!("{}.{name}", old_type.stored);
             let receiver = Receiver {
-                call: (
-                    id,
-                    Meaning::new(renamed.as_deref().or(was), is, former, application, history),
-                ),
-                is_stricter,
+                call: (id, versions.meaning(&subject, renamed.as_deref().or(was), is)),
                 took_a_result: old.is_some(),
                 keeps_its_type: old.is_some_and(|old| result_type::includes(&new, old)),
             };
@@ -114,11 +103,8 @@ impl SchemaCheck {
                 return Err(format!(
                     "an attempt may still report a result, which `{function}` could misread. {REMEDY}"
                 ));
-            } else if may_be_reported && receiver.is_stricter {
-                return Err(format!(
-                    "an attempt may still report a result, which a new validator could keep from \
-                     `{function}`. {REMEDY}"
-                ));
+            } else if may_be_reported && let Err(problem) = &receiver.call.1.as_ref()?.rule {
+                return Err(format!("an attempt may still report a result, whose type {problem}"));
             }
         }
         Ok(())
@@ -128,12 +114,12 @@ impl SchemaCheck {
 impl Meaning {
     /// For a value that the old version has yet to send, and that therefore cannot be checked.
     fn keeps_every_value(&self) -> bool {
-        match self {
-            Self::Same | Self::Classes { .. } => true,
-            Self::Compared { old, new, other_version, .. } => {
+        match &self.values {
+            Comparison::Needless => true,
+            Comparison::Shapes { old, new, other_version, .. } => {
                 old.is_kept_by(new) && (other_version.is_none() || !old.has_opaque_parts())
             }
-            Self::Unrecorded { .. } => false,
+            Comparison::Unrecorded { .. } => false,
         }
     }
 }

@@ -12,13 +12,19 @@ use epochwright::{Opaque, Value};
 
 use super::*;
 
-fn shape<T: Value>() -> String {
-    epochwright::glue::shape(Type::of::<T>())
+pub(super) fn shape<T: Value>() -> String {
+    without_outline(&epochwright::glue::shape(Type::of::<T>(), None))
+}
+
+/// So only the comparison of values counts, as in the first upgrade from an earlier release.
+fn without_outline(shape: &str) -> String {
+    shape.lines().next().unwrap().into()
 }
 
 /// Those of a field that is a list of `T`, and of a function that takes one.
 fn shapes<T: Value>() -> [String; 2] {
-    [shape::<Vec<T>>(), epochwright::glue::arguments_shape(&["_value"], vec![Type::of::<Vec<T>>()])]
+    let arguments = epochwright::glue::arguments_shape(&["_value"], vec![Type::of::<Vec<T>>()]);
+    [shape::<Vec<T>>(), without_outline(&arguments)]
 }
 
 /// Whether a version of the `new` shape may take over what a version of the `old` one has `stored`.

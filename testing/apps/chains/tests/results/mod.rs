@@ -135,10 +135,17 @@ fn the_result_of_a_running_attempt_gets_no_new_validator() {
     receipt!(any);
     receipt!(small, 1000);
     receipt!(tiny, 10);
-    let reason = "a new validator";
-    attempted(paying!(any::Receipt, it), None).refuse(paying!(small::Receipt, it), reason);
+    let is_refused = |cluster: &mut Cluster, next| {
+        cluster
+            .try_as_it_is(Arc::new(next))
+            .is_err_and(|it| it.contains("may still report a result"))
+    };
+    assert!(is_refused(
+        &mut attempted(paying!(any::Receipt, it), None),
+        paying!(small::Receipt, it)
+    ));
     let mut cluster = attempted(paying!(small::Receipt, it), None);
-    cluster.refuse(paying!(tiny::Receipt, it), reason);
+    assert!(is_refused(&mut cluster, paying!(tiny::Receipt, it)));
     cluster.upgrade(paying!(small::Receipt, receipt)).upgrade(paying!(any::Receipt, it));
 }
 
