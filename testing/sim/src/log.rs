@@ -206,6 +206,9 @@ impl World {
                 self.trace(format_args!("{from:?}: {handover:?} {verdict}"));
                 if let Some(view) = log.control.view().filter(|_| counts) {
                     self.count("handovers");
+                    if !log.control.has_saved_home() {
+                        self.count("handovers before the home view's first checkpoint");
+                    }
                     let hosts = view.members.iter().map(|member| member.machine().into());
                     self.clocks.borrow_mut().hosts.insert(view.number, hosts.collect());
                     if let Some(intent) = log.control.intent() {

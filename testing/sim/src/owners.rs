@@ -39,7 +39,9 @@ fn hand_over(world: &Rc<World>) -> Option<[usize; 2]> {
         // A careless one may come too early, or name workers that have no copy. That only costs a home view.
         let is_careless = world.one_in(40);
         let is_running = log.control.last_cut().is_some_and(|cut| cut.view == view.number);
-        if !(is_careless || (log.control.has_saved_home() && (is_running || world.one_in(4)))) {
+        let has_run =
+            log.control.checkpoint().is_some() && (is_running || view.number > home.number);
+        if !(is_careless || (has_run && (is_running || world.one_in(4)))) {
             return None;
         }
         let is_wanted = Vec::from_iter(home.members.iter().map(|_| world.one_in(2)));

@@ -175,6 +175,9 @@ impl RunConfig {
         (self.hands_over, self.workers) = (true, self.workers.max(2));
         self.settings.first_recorded_epoch = pick(rng, &[20, 0, 0, 0, 0, 0]);
         self.fault_gap_millis = self.fault_gap_millis.max(pick(rng, &[1200, 3000]));
+        if rng.below(8) == 0 {
+            self.cramp(rng);
+        }
         if rng.below(4) == 0 {
             (self.workers, self.hosts) = (pick(rng, &[9, 10, 12]), pick(rng, &[9, usize::MAX]));
         }

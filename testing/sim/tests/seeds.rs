@@ -329,6 +329,7 @@ fn three_hundred_more_seeds_change_owners_often() {
         "crashes in a handover",
         "cuts of the network in a handover",
         "fetches after a handover",
+        "handovers before the home view's first checkpoint",
         "handovers in a move",
         "handovers in an upgrade",
         "old replies found after a handover",

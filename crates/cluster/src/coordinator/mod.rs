@@ -200,12 +200,12 @@ impl Coordinator {
                 self.balance.view_changed(view, |worker| self.probation.is_in_reserve(worker));
                 self.relief.view_changed(|worker| self.probation.is_resting(worker));
                 self.detector.view_changed(now, view);
-                self.owners.view_changed(now);
+                self.owners.home_changed(now);
             }
             ControlRecord::Handover(_) => {
                 self.moves.handed_over(now);
                 self.views_since_cut += 1;
-                self.owners.view_changed(now);
+                self.owners.handed_over(now);
             }
             ControlRecord::Cut(cut) => {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {

@@ -36,7 +36,12 @@ pub(super) struct Owners {
 }
 
 impl Owners {
-    pub(super) fn view_changed(&mut self, now: Duration) {
+    /// Every member is an owner in a home view, and the late ones should not stay so for long.
+    pub(super) fn home_changed(&mut self, now: Duration) {
+        (self.troubled, self.quiet_until) = (now, now);
+    }
+
+    pub(super) fn handed_over(&mut self, now: Duration) {
         (self.troubled, self.quiet_until) = (now, now + TUNING.detection.pulse);
     }
 
@@ -63,7 +68,8 @@ impl Owners {
             self.troubled = now;
         }
         let hears_most = 2 * health.heard.len() > health.members.len();
-        if !(may_propose && hears_most && now >= self.quiet_until && log.has_saved_home()) {
+        let has_run = log.checkpoint().is_some() && log.last_cut()?.view >= log.home()?.number;
+        if !(may_propose && hears_most && has_run && now >= self.quiet_until) {
             return None;
         }
         let is_calm = now - self.troubled >= TUNING.detection.calm;
@@ -107,7 +113,7 @@ fn why_home(
         (is_upgrading, "another version is about to take over"),
         (
             conditions().any(|(_, it)| it.needs_its_share || it.misses_checkpoint),
-            "a member has trouble with the store",
+            "a member needs its share for the store's sake",
         ),
         (
             2 * doubters.len() >= health.view?.machines().into() || log.time().standstill.is_some(),

@@ -256,15 +256,30 @@ impl Worker {
         }
     }
 
-    /// Whether it has trouble with the store that it can deal with only as the owner of what it stores.
+    /// Whether its next checkpoints must complete what only it has begun: a recovery, or a repair of the store.
+    fn is_bound_to_its_share(&self) -> bool {
+        let cx = &self.context;
+        let is_unusual = || {
+            cx.history.checkpoint().is_none()
+                || self.replicas.has_saved_ahead()
+                || cx.may_have_diverged()
+                || cx.inherits()
+        };
+        matches!(&self.phase, Phase::Running(it) if it.is_repairing(cx))
+            || (!cx.history.log().has_saved_home() && is_unusual())
+    }
+
+    /// Whether it has work or trouble that it can deal with only as the owner of what it stores.
     fn needs_its_share(&self) -> bool {
         let cx = &self.context;
         let is_stuck = match &self.phase {
-            Phase::Running(running) => running.is_repairing(cx),
+            Phase::Joining(_) | Phase::Recovering(_) => return !cx.history.log().is_handed_over(),
+            Phase::Running(_) => self.is_bound_to_its_share(),
             Phase::StandingBy => cx.keeper.is_compaction_behind || self.carryover.is_store_short,
             _ => return false,
         };
         is_stuck
+            || cx.keeper.may_be_apart()
             || self.store.has_failed(cx)
             || self.store.has_damage()
             || self.store.wants_checkpoint()

@@ -80,6 +80,19 @@ fn a_frozen_owner_is_left_out_within_60_ms_and_evicted_only_if_it_stays_away() {
 }
 
 #[test]
+fn a_late_machine_is_left_out_again_right_behind_the_first_cut_after_an_eviction() {
+    let mut rig = rig();
+    delay(&mut rig, 4, 4);
+    assert_eq!(rig.run(1000), 1);
+    let dead = owning(&rig).into_iter().find(|it| !team_of(&rig, 4).contains(it)).unwrap();
+    [2 * dead, 2 * dead + 1].into_iter().for_each(|worker| rig.kill(worker));
+    // The rig's recovery takes 300 ms, and no checkpoint follows.
+    rig.run(550);
+    assert_eq!((rig.view().number - rig.home().number, rig.home().members.len()), (1, 22));
+    assert!(owning(&rig).len() == 4 && !owning(&rig).contains(&4), "{:?}", owning(&rig));
+}
+
+#[test]
 fn the_owners_are_only_as_few_as_can_carry_the_load() {
     // Four machines could not carry twice this, so only the late one goes.
     for (busy_workers, machines) in [(2.0, 4), (7.0, 11), (14.0, 12)] {
@@ -144,5 +157,5 @@ fn a_move_goes_on_through_handovers() {
         assert_eq!(rig.intent.as_ref().unwrap().fingerprint(), planned);
     }
     rig.workers[22].preloads = true;
-    assert_eq!((rig.run(500), rig.home().members.len()), (1, 23));
+    assert_eq!((rig.run(250), rig.home().members.len()), (1, 23));
 }

@@ -39,8 +39,8 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/control/mod.rs", "handover.and_then(|it| it.view(&checkpoint.view))", "handover.and(None)")],
     },
     Mutant {
-        bug: "a member follows a handover before the home view's first checkpoint",
-        edits: &[("cluster/src/worker/reactions.rs", "&& cx.history.log().has_saved_home()", "")],
+        bug: "a member follows a handover although no checkpoint names what it has saved ahead",
+        edits: &[("cluster/src/worker/mod.rs", "|| self.replicas.has_saved_ahead()", "|| self.replicas.has_saved_ahead() && false")],
     },
     Mutant {
         bug: "the owners' clocks decide the time by themselves",

@@ -42,6 +42,8 @@ struct Flight {
     part: CheckpointPart,
     /// Until it has all of its partitions.
     snapshot: Option<Snapshot>,
+    /// It has stored its part, and waits to see that of the first member.
+    is_alone: bool,
 }
 
 /// What a member that owns nothing would have said in an epoch's status.
@@ -68,6 +70,20 @@ impl Keeper {
         self.view == Some(view)
     }
 
+    /// Whether that home view has had a cut, with which it took its first checkpoint.
+    pub(crate) fn has_run_in(&self, view: ViewNumber) -> bool {
+        self.is_open_in(view) && self.taken.is_some()
+    }
+
+    pub(crate) fn first_snapshot_unseen(&mut self) {
+        self.flight.iter_mut().for_each(|it| it.is_alone = true);
+    }
+
+    /// Whether it may have another store than the home view's first member. Only an owner can find that out.
+    pub(crate) fn may_be_apart(&self) -> bool {
+        self.flight.as_ref().is_some_and(|it| it.is_alone && !it.part.is_saved)
+    }
+
     pub(crate) fn partitions(&self) -> &[PartitionId] {
         &self.partitions
     }
@@ -89,7 +105,7 @@ impl Keeper {
             let leeway = cx.settings.unsaved_time.saturating_sub(now.elapsed - last);
             let snapshot = Snapshot::empty(accepted, leeway, history.leases.purge_through());
             let part = CheckpointPart { epoch: snapshot.epoch(), bytes: 0, is_saved: false };
-            keeper.flight = Some(Flight { part, snapshot: Some(snapshot) });
+            keeper.flight = Some(Flight { part, snapshot: Some(snapshot), is_alone: false });
             keeper.taken = Some([first, now.elapsed]);
             keeper.save_if_whole(&mut cx.effects);
         }
@@ -118,7 +134,7 @@ impl Keeper {
     ) {
         let id = partition.id();
         let flight = self.flight.as_mut().filter(|it| it.part.epoch == epoch);
-        if let Some(Flight { part, snapshot: Some(snapshot) }) = flight
+        if let Some(Flight { part, snapshot: Some(snapshot), .. }) = flight
             && self.partitions.binary_search(&id).is_ok()
             && let Err(at) = snapshot.taken.changes.binary_search_by_key(&id, |(id, _)| *id)
         {
@@ -160,7 +176,7 @@ impl Keeper {
 
     /// The schedule with which an owner goes on after a handover. All owners agree on its flight.
     pub(crate) fn schedule(&self, history: &History, now: Duration) -> CheckpointSchedule {
-        let taken = self.taken.expect("a handover follows the home view's first checkpoint");
+        let taken = self.taken.expect("a handover follows the home view's first cut");
         CheckpointSchedule::resume(self.part(), taken, history, now)
     }
 

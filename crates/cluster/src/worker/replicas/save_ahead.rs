@@ -73,6 +73,11 @@ impl Replicas {
         self.ahead.bytes_in_flight > 0
     }
 
+    /// Whether the home view's recovery has.
+    pub(crate) fn has_saved_ahead(&self) -> bool {
+        !self.ahead.partitions.is_empty()
+    }
+
     pub(crate) fn saved_ahead(&mut self) {
         self.ahead.bytes_in_flight = 0;
     }

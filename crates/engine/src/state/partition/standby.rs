@@ -41,8 +41,8 @@ impl Standby {
         assert_eq!(partition.undo[0].epoch, checkpoint, "a standby has missed a checkpoint");
         match in_flight {
             Some(_) => {
-                let taken = partition.undo.iter().skip(1).map(|it| it.epoch);
-                assert!(taken.eq(in_flight), "a standby has missed the checkpoint in flight");
+                let last = partition.undo.back().map(|it| it.epoch);
+                assert_eq!(last, in_flight, "a standby has missed the checkpoint in flight");
             }
             None => partition.join_unannounced(),
         }
