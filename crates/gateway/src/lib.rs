@@ -162,7 +162,8 @@ async fn serve_on(
 
     let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
     let now = std::time::Instant::now();
-    let shards = shards::Shards::new(log.shards(), log.has_one_queue(), gateway.0 as usize, now);
+    let shards =
+        shards::Shards::new(log.shards(), !log.replicas().is_empty(), gateway.0 as usize, now);
     let held = Held::new(backpressure.held_bytes.clone());
     let in_flight = InFlight::new(gateway, application, shards, backpressure, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));

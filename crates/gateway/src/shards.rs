@@ -6,7 +6,8 @@
 //! append latency, because each costs the log an fsync, and a log with slow fsyncs should get
 //! fewer.
 //!
-//! If all shards share [one queue](epochwright_log::Log::has_one_queue), a slow or failed append says
+//! That suits a lone log, which syncs each shard by itself.
+//! Replicas keep one queue for all shards, so a slow or failed append says
 //! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
 //! Such a log also shares one fsync among all waiting appends. So they are spaced only enough that
 //! some shard is always idle.

@@ -124,10 +124,6 @@ impl Log for Moved {
         self.follow(stream, from, |from| self.log.read(stream, from))
     }
 
-    fn has_one_queue(&self) -> bool {
-        self.log.has_one_queue()
-    }
-
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         self.follow(Stream::Control, from, |from| self.log.read_attachments(from))
     }
