@@ -187,3 +187,10 @@ Like the model, it appends to a file. In the model, overwriting one took 1.5 ms 
 
 - **We first measured the limit between the set-up and the load,** as in the table above. Its p99 then reached 237 ms, probably because the cluster was still storing ten million new entities. A high limit flatters us. It is now measured before the set-up, and a run is compared with the lowest of its limits.
 - **We did not watch the load's machine.** Mean calls took 30 to 63 ms longer at the client than in the gateways, where the limit's whole path takes 6. In later runs that gap followed the cores that a host took from the load's machine: 7 ms at 0.7 cores, and 43 ms at 4.3. The tables now show it.
+
+## After the changes
+
+The questions for the same 25 machines:
+
+1. Do teams and handovers work with 96 workers and real noise, and what do they gain before the outputs go straight to the log?
+2. What are the sale's p50 and p99 with all the changes, in turns with b852ea0f, and where does the time go then?
