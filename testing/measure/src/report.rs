@@ -217,8 +217,8 @@ fn owners(timeline: &Timeline, steps: &[Lateness], recording: &Recording) -> Str
 fn views(timeline: &Timeline, recording: &Recording) -> String {
     let (start, mut ended) = (timeline.attempts[0].began(), f64::NAN);
     let rows = timeline.attempts.chunk_by(|a, b| a.view == b.view).map(|attempts| {
-        let (first, last) = (&attempts[0], &attempts[attempts.len() - 1]);
-        let pause = first.began() - std::mem::replace(&mut ended, last.applied());
+        let first = &attempts[0];
+        let pause = first.began() - std::mem::replace(&mut ended, timeline.view_ends[&first.view]);
         let lengths = Vec::from_iter(attempts.iter().map(|it| it.applied() - it.began()));
         let stolen = |&machine: &usize| {
             over_time(attempts.iter(), |it| stolen(timeline, recording, machine, it))

@@ -102,3 +102,14 @@ fn epochs_that_one_worker_did_not_trace_are_left_out() {
     assert_eq!(Timeline::new(&traces).unwrap().attempts.len(), 7);
     assert!(Timeline::new(&[]).is_none());
 }
+
+#[test]
+fn a_view_ends_with_its_last_epoch_although_a_worker_lost_the_end_of_its_trace() {
+    let mut traces = traces(&[&[0, 1, 2], &[0, 1]]);
+    let length = traces[2].records.len();
+    traces[2].records.truncate(length / 2);
+    let timeline = Timeline::new(&traces).unwrap();
+    let next = timeline.attempts.iter().position(|it| it.view == 2).unwrap();
+    assert_eq!(next, 5);
+    assert_eq!(rounded([timeline.view_ends[&1]]), rounded([timeline.attempts[next].began()]));
+}

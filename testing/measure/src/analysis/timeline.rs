@@ -17,6 +17,9 @@ pub(crate) struct Timeline {
     pub(super) threads: Vec<Thread>,
     /// The attempts that all of their workers traced from start to end, in order.
     pub(crate) attempts: Vec<Attempt>,
+    /// When a worker last applied an epoch in each view. It may be after the view's last whole attempt, since a
+    /// worker that fails takes the end of its trace with it.
+    pub(crate) view_ends: BTreeMap<ViewNumber, f64>,
     /// By machine, what was taken from its clock's microseconds.
     offsets: Vec<f64>,
 }
@@ -142,12 +145,15 @@ impl Timeline {
 
         let (mut threads, mut parts) = (Vec::new(), BTreeMap::<_, Vec<Part>>::new());
         let mut workers_of = BTreeMap::<ViewNumber, BTreeSet<usize>>::new();
+        let mut view_ends = BTreeMap::new();
         for (worker, trace) in traces.iter().enumerate() {
             let (thread, own) =
                 read(worker, trace, offsets[machine_of[worker]], &members, &machine_of);
             threads.push(thread);
             for (key, part) in own.into_iter().filter(|(_, part)| part.is_whole()) {
                 workers_of.entry(key.0).or_default().insert(worker);
+                let end = view_ends.entry(key.0).or_insert(part.applied);
+                *end = part.applied.max(*end);
                 parts.entry(key).or_default().push(part);
             }
         }
@@ -166,6 +172,7 @@ impl Timeline {
             is_one_machine,
             threads,
             attempts,
+            view_ends,
             offsets,
         })
     }
