@@ -194,3 +194,18 @@ The questions for the same 25 machines:
 
 1. Do teams and handovers work with 96 workers and real noise, and what do they gain before the outputs go straight to the log?
 2. What are the sale's p50 and p99 with all the changes, in turns with b852ea0f, and where does the time go then?
+
+### Teams, before the outputs went straight to the log
+
+Commit 2820dc8f has teams, four steps and replies that wait at the gateways. It ran three times, on other machines than those above, for 19 core-hours. Every check passed.
+
+| | p50 / p99, ms | the lowest limit | owners | refused |
+|---|--:|--:|---|--:|
+| 250,000 calls a second for 30 s | 52 / **280** | 6.9 / 59 | 32 workers on four machines | 0 |
+| the same for 40 s, with an owner's machine cut off for 10 s | 94 / **688** | 9.5 / 34 | 32, then 80 to 88 | 0 |
+| 1,000,000 a second for 10 s | 1,042 / **8,479** | 10 / 147 | 32 | **5.7M** |
+
+- **With quiet owners, the tail moved to the log and the gateways.** An epoch took 13 ms. The slowest 1% of calls spent 16 ms in their steps, but 107 reaching a worker and 148 waiting for their cut. A host took 1.7 of one gateway's four cores.
+- **The silent machine stopped commits for at most 250 ms,** and a teammate took over. But its eviction, 6 s later, made all 88 other workers owners, among them a machine that was losing 4.5 cores. Epochs took 263 ms for 2 s, and then 47 ms for 18 s.
+- **At 1,000,000 a second the owners never widened,** although their machines each sent 160 to 180 MB/s and epochs took 58 ms. It answered about 750,000 calls a second.
+- **The tool had a fault.** The machine that was cut off lost the last second of its trace, so the table showed that pause as 1,082 ms. A view now ends with the last epoch that any worker traced.
