@@ -5,8 +5,9 @@ use epochwright_engine::{Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::keeper::KeeperReport;
-use crate::ViewNumber;
+use super::epoch::reply_route::ReplyFrames;
 use crate::control::encoding::parts::Label;
+use crate::{EpochAttempt, ViewNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -25,6 +26,8 @@ pub(super) enum Payload {
     Reports { view: ViewNumber, reports: Vec<Report> },
     /// From a member that owns nothing, by its place in the home view, to worker 0.
     Kept { view: ViewNumber, from: WorkerIndex, report: KeeperReport },
+    /// From a spoke to its hub, after every epoch: its replies, if it has any.
+    Replies { attempt: EpochAttempt, frames: ReplyFrames },
 }
 
 /// What one member adds to one epoch's cut.

@@ -176,6 +176,10 @@ impl World {
                 );
                 self.trim_logs(control, shards);
             }
+            // A spoke's hub sends its replies, so those do not show when it has read a cut.
+            Effect::Observe(Observation::Confirmed { .. }) if name == "a2" => {
+                self.say(name, "confirms an epoch");
+            }
             Effect::Observe(Observation::Recovered(times)) => {
                 let (view, epochs) = (times.view, times.replayed_epochs);
                 let redone = match times.redone_epochs {

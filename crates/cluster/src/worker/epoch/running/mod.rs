@@ -21,6 +21,7 @@ use super::membership::{Membership, StepOutcome};
 use super::part_writer::PartWriter;
 use super::publisher::Publisher;
 use super::recorder::Recorder;
+use super::reply_route::ReplyRoute;
 use super::screening::Screening;
 use super::status::PeerSummary;
 use super::timer_budget::TimerBudget;
@@ -65,6 +66,7 @@ pub(crate) struct Running {
     screening: Screening,
     pub(crate) recorder: Recorder,
     pub(crate) publisher: Publisher,
+    pub(crate) reply_route: ReplyRoute,
     /// Each with the time when it finished, and the size of its replies or of its output if that is larger.
     unconfirmed: VecDeque<(Unconfirmed, Duration, usize)>,
     /// The sum of those sizes.
@@ -134,6 +136,7 @@ impl Running {
             keeps_what_it_owns: membership.view.has_owners_of(cx.history.home()),
             last_repair: 0,
             first_epoch: membership.epoch() + 1,
+            reply_route: ReplyRoute::new(&membership.view, membership.me),
             membership,
             schedule,
             saving_again: SavingAgain::default(),

@@ -1,6 +1,7 @@
 //! What a worker does once the log has accepted an epoch's cut.
 
 use super::Running;
+use crate::EpochAttempt;
 use crate::worker::checkpoint::keeper::Keeper;
 use crate::worker::{Context, Effect, Halt, Observation};
 
@@ -14,7 +15,9 @@ impl Running {
             let (outcome, finished, bytes) = self.unconfirmed.pop_front().expect("it has a front");
             self.unconfirmed_bytes -= bytes;
             let released = outcome.confirm(accepted)?;
-            self.publisher.confirm(accepted.cut().epoch);
+            let attempt = EpochAttempt::of_cut(accepted.cut());
+            self.reply_route.confirm(cx, attempt);
+            self.publisher.confirm(attempt.epoch);
             for effect in released {
                 match effect {
                     Effect::Save(snapshot) => Keeper::add_owned(cx, snapshot),
