@@ -52,6 +52,8 @@ struct InFlightReads {
     view: Option<(ViewNumber, Router)>,
     /// The links, by worker index.
     links: Vec<WorkerLink>,
+    /// Those to former owners, which may be owners again after the next handover.
+    idle_links: Vec<WorkerLink>,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     /// Submissions that have been given reply lines since the last flush.
@@ -74,6 +76,7 @@ impl Reads {
             events: sender,
             view: None,
             links: Vec::new(),
+            idle_links: Vec::new(),
             pending: BTreeMap::new(),
             next_number: 0,
             unflushed: Vec::new(),
@@ -105,12 +108,16 @@ impl InFlightReads {
         let Some(view) = self.reads.control.borrow().view().cloned() else { return };
         // The reads that the last view has answered need not be sent again.
         self.release();
-        let Reads { application, workers, .. } = &self.reads;
-        let mut former = std::mem::take(&mut self.links);
+        let Reads { application, workers, control, .. } = &self.reads;
+        let former = &mut self.idle_links;
+        former.append(&mut self.links);
         self.links.extend(view.members.into_iter().map(|member| {
             let kept = former.extract_if(.., |link| link.member == member).next();
             kept.unwrap_or_else(|| WorkerLink::open(workers, self.gateway, member, &self.events))
         }));
+        former.retain(|link| {
+            control.borrow().home().is_some_and(|it| it.members.contains(&link.member))
+        });
         self.view = Some((view.number, Router::new(&**application, view.secret, view.placement)));
         self.send_all_again();
     }
