@@ -66,6 +66,11 @@ Where the steps took 46 ms, that was hidden. Where they took 4, the cut took 10 
 `--parts` in the simulator loses, delays and repeats parts, fails the leader's appends, replaces the leader before and after them, and holds a machine's parts back until it has been evicted. Its functions are not deterministic, so no replay can hide a lost output.
 All six bugs that we planted for it failed within 29 seeds. Four more cost only time, so the transcripts `parts_of_a_cut`, `lost_reports` and `failed_appends` look for those.
 
+On real processes, twelve workers on four pretended machines sold at 10,000 calls a second while each replica of the log was frozen twice for 1.2 s, and a worker was then killed.
+The lead changed six times, and the checker passed. Only the dead worker was evicted, and the longest gap between commits was 514 ms, with a debug build on a busy machine.
+
+Reading the code again showed a deadlock that no test had. An append holds room in the leader's queue until its future is polled, and one late part can complete more cuts than that queue takes. Each cut's append now has its own task.
+
 ## What is left
 
 - **Replicating parts as they come.** The leader could append a large part at once as an attachment of its own, and name its offset in the cut. That would hide most of the way to the follower behind the wait for the last machine. It is worth it only if cuts stay near a megabyte.

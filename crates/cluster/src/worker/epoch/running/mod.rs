@@ -191,7 +191,7 @@ impl Running {
     pub(crate) fn work_refused(&mut self) {
         if !std::mem::replace(&mut self.is_refused, true) {
             tracing::warn!(
-                "an epoch is too large, or the log has no room for it, so this view ends"
+                "the log has no room for an epoch, or its cut is too large, so this view ends"
             );
         }
     }
