@@ -30,10 +30,28 @@ knows its repeats without asking saves that step. We chose marks for that one st
 We also thought of a filter of all IDs on every machine, which costs each of them 1 MB a second for ever at 250,000 calls a second,
 and of sending checked calls from the ID's owner straight to the root, outside the steps. The root would then choose a call's epoch, and a cut could no longer name its input by the log's records.
 
+## What they gain by themselves
+
+The sale at 250,000 calls a second for 5 s, on a quiet machine of 32 cores. It had 12 workers in four groups with a hub each, two gateways, three replicas of the log with 3 ms added to each sync,
+a folder as the store, and `--step-delay 5ms`. The builds took turns three times. The last three rows are one build, in which a variable chose the steps. It also had held replies, and parts of cuts.
+
+| | steps | p50, ms | p99, ms |
+|---|--:|--:|--:|
+| b852ea0f | 5 | 96, 96, 92 | 144, 147, 136 |
+| marks, and still the step for the IDs, as in a cluster with earlier IDs | 5 | 95, 100, 99 | 140, 152, 149 |
+| **marks** | 4 | **78, 81, 81** | **117, 122, 127** |
+| marks, and calls that enter at their root's machine, which is not merged yet | 3 | 60, 63, 60 | 92, 101, 100 |
+
+A step took about 9 ms there, so the counts above predict 14 ms for each row, and we measured 18 and 20. Shorter epochs also have less work in each step.
+The second row is about 3 ms behind the first. We do not know whether marks or that build's other changes cost that.
+
+`engine-bench count` gave 30,787 instructions for a call of the sale before, and 30,716 after. For TPC-C it gave 534,752 and 534,242. So a mark costs about what decoding the first step's messages twice did.
+Instructions do not show its two cache misses, nor the work of standbys and snapshots. We did not run the Python sale, or TPC-C on a cluster.
+
 ## What marks cost
 
 - **Bytes.** A mark takes about 5 bytes of memory on the owner and as many on the standby, 7 in the epoch's output, 5 in a snapshot and 5 in its mirror.
-  An ID's memory so goes from 3.4 bytes to about 9.
+  An ID's memory so goes from 3.4 bytes to about 9. These figures follow from the layout, and were not measured.
 - **Clusters with earlier IDs keep the step.** A stored reply has a fingerprint of its call, and not its root, so no migration can make its mark.
   Such a cluster is no slower than before, and gains the step when its last old ID expires. One ordinary ID is enough to keep it for good. The designs without marks
   would have served those clusters too, which is the best argument for them. Old IDs never grow, so readers could hold a filter of them. We did not build that.
@@ -51,6 +69,9 @@ and of sending checked calls from the ID's owner straight to the root, outside t
 - I first marked a call when it was deferred too, so that its repeat would not run meanwhile. A test that we already had failed: a call that is deferred and then shed kept its mark, and its
   next attempt waited an epoch. Worse, that attempt was admitted before it had ever run, which is how a poisonous call [once escaped screening](bugs/H23.md#what-came-before).
   Now only finished calls have marks. An unfinished one is in the same epoch as its repeat, and if it is in the serial lane, its root is told. That also made the record of old IDs simpler, since it can ignore deferred calls.
+- I expected shorter epochs to be harmless to reads. A read needs two steps for each key that it discovers, so it now sees more epochs go by, and two tests that overwrite 30 MiB in each epoch made it lose its state.
+  Their epochs now have a repeat, which gives them three steps again. Real epochs write less when they are shorter.
+- The simulator's audit of purges took a list of marks for deleted data, after those marks had been saved again in other lists. It now compares them one by one.
 
 ## Tests
 
