@@ -65,6 +65,7 @@ Where the steps took 46 ms, that was hidden. Where they took 4, the cut took 10 
 
 `--parts` in the simulator loses, delays and repeats parts, fails the leader's appends, replaces the leader before and after them, and holds a machine's parts back until it has been evicted. Its functions are not deterministic, so no replay can hide a lost output.
 All six bugs that we planted for it failed within 29 seeds. Four more cost only time, so the transcripts `parts_of_a_cut`, `lost_reports` and `failed_appends` look for those.
+One older bug, a redo that skips the outputs in a cut, can no longer be found by any seed, since nothing writes those. We removed it. That reader now has only the stored data of earlier builds as its test.
 
 On real processes, twelve workers on four pretended machines sold at 10,000 calls a second while each replica of the log was frozen twice for 1.2 s, and a worker was then killed.
 The lead changed six times, and the checker passed. Only the dead worker was evicted, and the longest gap between commits was 514 ms, with a debug build on a busy machine.
@@ -73,6 +74,9 @@ Reading the code again showed a deadlock that no test had. An append holds room 
 
 ## What is left
 
+- **The gain on separate machines** has not been measured.
+- **Shards for calls that enter at their root's machine.** `Log::append_to_shards` gives several shards a record each in one request and one entry of Raft. It passes the log's conformance suite, and waits on the branch `parts-shards` for its first user, since it adds a stored command.
+  The number of shards still cannot grow. It is part of the log's `Identity`, which every request repeats, and `check_replayable` stops at a cut with another number. A cut already takes its `ends` from the labels.
 - **Replicating parts as they come.** The leader could append a large part at once as an attachment of its own, and name its offset in the cut. That would hide most of the way to the follower behind the wait for the last machine. It is worth it only if cuts stay near a megabyte.
 - **Not waiting for the input.** The leader could complete a cut as soon as the input is *queued* ahead of it, since Raft commits in order. A part would name such records by a checksum that the gateway gave with them, and a reader would have to remember them, so as to skip them when they come.
   A lone log would still wait, because its streams have separate files. Attaching the records to the cut instead would be simpler, but would make it much larger.

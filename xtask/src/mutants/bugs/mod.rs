@@ -40,6 +40,7 @@ pub(super) const AREAS: &[Area] = &[
     checkpoints::AREA,
     recovery::AREA,
     outputs::AREA,
+    outputs::PIECES,
     parts::AREA,
     large_values::AREA,
     standbys::AREA,

@@ -11,10 +11,6 @@ pub(super) const AREA: Area = Area {
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
-        bug: "a report does not wait for the last piece of its output",
-        edits: &[("cluster/src/worker/epoch/recorder.rs", "pieces.iter().map(Piece::place).collect::<Option<_>>()?", "pieces.iter().map(|it| it.place().or(pieces[0].place())).collect::<Option<_>>()?")],
-    },
-    Mutant {
         bug: "nobody reads the attachment of a round's last cut",
         edits: &[("cluster/src/worker/recovery/output_reader.rs", "/ (last + 1 - first)", "/ (last - first).max(1)")],
     },
@@ -45,5 +41,20 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a snapshot has the first write of a key, and not the last",
         edits: &[("engine/src/state/changes.rs", "tied.iter().max()", "tied.iter().min()")],
+    },
+];
+
+/// Only these runs divide an output into several pieces.
+pub(super) const PIECES: Area = Area {
+    name: "pieces",
+    finder: Finder::Seeds { flags: "--pieces", first: 0 },
+    mutants: PIECE_MUTANTS,
+};
+
+#[rustfmt::skip]
+const PIECE_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a report does not wait for the last piece of its output",
+        edits: &[("cluster/src/worker/epoch/recorder.rs", "pieces.iter().map(Piece::place).collect::<Option<_>>()?", "pieces.iter().map(|it| it.place().or(pieces[0].place())).collect::<Option<_>>()?")],
     },
 ];

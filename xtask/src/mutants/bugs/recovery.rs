@@ -31,10 +31,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/epoch/shard.rs", "output::piece_body(&bytes).is_some()", "false")],
     },
     Mutant {
-        bug: "a redo skips the outputs that are in the cut",
-        edits: &[("cluster/src/worker/replicas/roles.rs", "self.read_cuts_after(history, first_unread);", "")],
-    },
-    Mutant {
         bug: "damaged writes are redone",
         edits: &[("cluster/src/worker/recovery/redo.rs", "if cancel_out(&received)", "if cancel_out(&[])")],
     },
