@@ -21,6 +21,8 @@ pub(super) struct Brokers {
 
 impl Brokers {
     pub(super) fn new(addresses: &[String], security: Option<&Path>) -> Result<Self, String> {
+        // This keeps OpenSSL from freeing its state at the exit, when librdkafka's threads may still use it.
+        openssl_sys::init();
         let mut config = ClientConfig::new();
         config.set("bootstrap.servers", addresses.join(","));
         if let Some(file) = security {
