@@ -95,15 +95,20 @@ async fn replicas_complete_cuts() {
 async fn one_part_can_complete_more_cuts_than_the_leader_queues_at_a_time() {
     let replicas = Replicas::start().await;
     let (log, output) = (replicas.client().await, noise(MAX_RECORD_BYTES - 1000));
-    for epoch in (1..=10).rev() {
-        let part = Part { count: 1, attachment: vec![output.clone()], ..part(1, epoch, 0) };
-        // Writing them all may take longer than a client waits.
-        log.append_part(part, Offset::MAX).await.ok();
-    }
+    // A busy machine may change the leader meanwhile. So this does as a worker would: it sends again the parts
+    // of all cuts that it has not read.
+    let mut accepted = 0;
     eventually("all cuts", async || {
-        log.append_part(Part { count: 1, ..part(1, 10, 0) }, Offset::MAX).await.ok();
-        let last = log.bounds(Stream::Control).await.map_or(0, |it| it.end).saturating_sub(1);
-        read(&*log, Stream::Control, last, 1).await[0].bytes.starts_with(b"10.0")
+        for epoch in (accepted + 1..=10).rev() {
+            let attachment = vec![output.clone()];
+            let part = Part { count: 1, accepted, attachment, ..part(1, epoch, 0) };
+            log.append_part(part, Offset::MAX).await.ok();
+        }
+        let end = log.bounds(Stream::Control).await.map_or(0, |it| it.end);
+        for cut in read(&*log, Stream::Control, 0, end as usize).await {
+            accepted += u64::from(cut.bytes.starts_with(format!("{}.0", accepted + 1).as_bytes()));
+        }
+        accepted == 10
     })
     .await;
 }
