@@ -41,6 +41,7 @@ The larger gain is that replies now have time to spare, and can [go by way of th
 The simulator had no gateway, and took a reply as received when it left a worker. Judging replies only at simulated gateways would have been weaker, because those lose some and get all of them late.
 So the checker has a gateway of its own, which runs the production rule with no delay and no loss. The two that clients use lag, lose the log and restart, and in one run of eight never read it.
 Each keeps a separate account of its frames, and the run fails if one is released without its cut, dropped while its cut may still come, or held after its fate is known. The planted bugs are in the area `held replies`.
+Each was found within the first eight seeds, but for one at seed 233. That a hub confirms a spoke's replies after their view has ended was not found in 600, so the transcript `late_replies_of_a_spoke` covers it.
 
 The poison that kills a worker "before it replies" was meant to strike after a cut is accepted. It would now have struck before. So the simulator withholds that epoch's replies, and kills the worker when it confirms them.
 

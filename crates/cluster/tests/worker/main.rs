@@ -188,6 +188,7 @@ scenarios! {
     outputs_in_shards
     attached_outputs
     lost_reports
+    late_replies_of_a_spoke
     parts_of_a_cut
     all_workers_lost
     standbys

@@ -56,10 +56,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/epoch/reply_route.rs", "if !gateways.is_empty() {", "if false {")],
     },
     Mutant {
-        bug: "a hub confirms the late replies of a spoke, although their view has ended without their cut",
-        edits: &[("cluster/src/worker/reactions.rs", "verdict(&attempt) == Some(true)", "verdict(&attempt).is_some()")],
-    },
-    Mutant {
         bug: "a hub sends the replies of its spokes under the name of an earlier epoch",
         edits: &[(
             "cluster/src/worker/epoch/reply_route.rs",

@@ -1,5 +1,5 @@
 //! Bugs that a simulated cluster gets over by evicting a worker. They cost only time, so the transcripts
-//! of the workers' protocol must find them.
+//! of the workers' protocol must find them. The first is here because seeds seldom reach its case.
 
 use super::{Area, Finder, Mutant};
 
@@ -11,6 +11,10 @@ pub(super) const AREA: Area = Area {
 
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a hub confirms the late replies of a spoke, although their view has ended without their cut",
+        edits: &[("cluster/src/worker/reactions.rs", "verdict(&attempt) == Some(true)", "verdict(&attempt).is_some()")],
+    },
     Mutant {
         bug: "a lost report is never repeated",
         edits: &[("cluster/src/worker/epoch/recorder.rs", "self.reported.iter().take(SHARES_AHEAD)", "self.reported.iter().take(0)")],
