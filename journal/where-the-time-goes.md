@@ -209,3 +209,157 @@ Commit 2820dc8f has teams, four steps and replies that wait at the gateways. It 
 - **The silent machine stopped commits for at most 250 ms,** and a teammate took over. But its eviction, 6 s later, made all 88 other workers owners, among them a machine that was losing 4.5 cores. Epochs took 263 ms for 2 s, and then 47 ms for 18 s.
 - **At 1,000,000 a second the owners never widened,** although their machines each sent 160 to 180 MB/s and epochs took 58 ms. It answered about 750,000 calls a second.
 - **The tool had a fault.** The machine that was cut off lost the last second of its trace, so the table showed that pause as 1,082 ms. A view now ends with the last epoch that any worker traced.
+
+### With all the changes, in turns with b852ea0f
+
+Commit 2f9d6a5f also sends each machine's outputs straight to the log, and its replies by way of its hub. The set-up was as above, with the same small state, on a third set of machines, for 31 core-hours.
+Both were release builds, and the new one ran first in each turn. Only the new one was traced. Each used its own `bench`, and the new one leaves out a slow gateway. Of two machines for the load, we took the quieter before the first run.
+
+| p50 / p99, ms | b852ea0f | its limit | 2f9d6a5f | its limit | its handovers |
+|---|--:|--:|--:|--:|--:|
+| first turn | 329 / **2,163** | 6.6 / 28 | 94 / **416** | 8.7 / 75 | 4 |
+| second | 227 / **764** | 7.3 / 37 | 55 / **220** | 9.2 / 110 | 2 |
+| third | 253 / **940** | 14 / 89 | 63 / **314** | 8.0 / 51 | 6 |
+
+Every check passed. The new build's first run refused 16,507 calls at first, about when a handover paused for 164 ms. The old build's third lost the connections of 7,372. We never ran the new build with all 96 workers as owners.
+
+**That is four times quicker at p50, and three times at p99, but still six times the limit in the median run.** The limit's own p99 ranged from 28 to 196 ms in these twelve minutes, so the second turn's factor of two is luck.
+The limit's p50 was steadier, and the new build took 6 to 11 times that.
+
+What stands in the way, by the tables below, which are those of the third turn:
+
+1. **Owners that are noisy or changing make the slowest 1%.** Those calls spent 102 ms as `deferred`, 77 waiting for an epoch and 56 in the first step. In the other turns `deferred` took 612 and 122 ms. We suspect calls that an old owner took and its heir took again, but did not trace single calls.
+   Pauses were 10 to 164 ms, and a view's first epoch took 34 to 104 ms, where the median epoch of a quiet view takes 14 to 25.
+2. **The log takes as long as a whole quiet epoch.** From the last part to the last reading of the cut took 15 ms, and 18 in the second turn. The limit crosses five links and syncs in 8 or 9.
+   Before the parts, that was 17 ms from the epoch's end, on other machines. So these runs show no gain from the parts alone. In the first turn, the leader stayed on the log's noisiest machine, and `cut_append` took 40 ms.
+3. **A step is still a crossing.** The threads computed for 14% of their time, and waited for the wire for 42%. There are four steps, and the first costs as much as the one that runs the calls.
+4. **The choice is only as good as the best of three.** Some chosen owners lost two or three cores. The gateways and the load lost up to 1.3.
+
+#### Single calls
+
+From a call's arrival in its gateway. The last two columns add up. At the client, the mean was 82 ms.
+
+| stage, ms | median | mean | slowest 1% |
+|---|--:|--:|--:|
+| gateway | 0.1 | 0.4 | 0.3 |
+| append_wait | 0.5 | 0.7 | 0.4 |
+| input_append | 5.5 | 6.3 | 6.1 |
+| input_read | 0.9 | 1.7 | 9.3 |
+| epoch_wait | 7.0 | 11.7 | 77 |
+| deferred | 0.0 | 1.3 | 102 |
+| step_1 | 5.9 | 9.4 | 56 |
+| step_2 | 6.2 | 8.3 | 17.4 |
+| step_3 | 4.1 | 5.7 | 23 |
+| step_4 | 3.4 | 4.4 | 8.1 |
+| step_5 | 0.0 | 0.2 | 2.5 |
+| apply | 0.7 | 0.9 | 3.1 |
+| cut_append | 16.6 | 21 | 70 |
+| reply | 1.6 | 2.7 | 14.4 |
+| total | 56 | 75 | 389 |
+
+#### Phases of an epoch
+
+When half, 90% and the last of the machines had finished, since the first worker began the epoch. The first four figures are medians over 1286 epochs, and the others are means over the longest 1%. The mean epoch had 32 workers on 4.0 machines.
+
+| phase, ms | half | 90% | last | tail | longest 1%: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| begun | 1.6 | 2.2 | 3.4 | 1.0 | 3.3 | 4.7 | 18.2 |
+| step 1 sent | 2.0 | 2.7 | 4.0 | 1.1 | 4.5 | 6.2 | 21 |
+| step 1 delivered | 7.3 | 8.0 | 9.1 | 0.8 | 41 | 44 | 55 |
+| step 2 sent | 8.4 | 9.2 | 10.5 | 1.0 | 45 | 49 | 63 |
+| step 2 delivered | 12.5 | 13.0 | 13.8 | 0.6 | 70 | 72 | 81 |
+| step 3 sent | 13.1 | 13.6 | 14.6 | 0.7 | 72 | 74 | 88 |
+| step 3 delivered | 16.2 | 16.6 | 17.5 | 0.6 | 93 | 94 | 99 |
+| step 4 sent | 16.6 | 17.0 | 18.0 | 0.7 | 94 | 95 | 101 |
+| step 4 delivered | 20 | 21 | 22 | 0.8 | 106 | 107 | 115 |
+| applied | 21 | 22 | 23 | 0.9 | 110 | 112 | 123 |
+| cut queued for the log | 21 | 22 | 24 | 1.0 | 110 | 112 | 125 |
+| cut read | 36 | 37 | 39 | 1.0 | 174 | 176 | 181 |
+
+#### What the owners' engine threads did
+
+Until 90% had sent each step or applied the epoch, and from then until the last had. Those tails were 29% of the time.
+
+| share of their time | up to 90% | in the tails |
+|---|--:|--:|
+| computing | 13.7% | 3.2% |
+| receiving frames, input and feeds | 2.3% | 1.8% |
+| sending frames and replies | 1.8% | 0.9% |
+| blocked: disk, page fault or lock | 0.2% | 0.2% |
+| runnable, but without a core | 5.2% | 3.9% |
+| waiting for its own machine to send | 15.6% | 16.4% |
+| waiting for another machine to send | 10.6% | 70% |
+| waiting for frames on the wire, and for their reader to wake | 42% | 1.9% |
+| waiting for its hub to hand them out, and to wake | 8.0% | 1.6% |
+| waiting for the next epoch | 0.5% | 0.0% |
+
+#### Why the last ones were last
+
+How far the last to send in a step was behind the mean, and what it had more of.
+
+| ms | mean step | worst 1% |
+|---|--:|--:|
+| it read the step before's frames later | 0.6 | 6.8 |
+| its busiest thread ran for longer | 0.2 | 1.1 |
+| a thread of its was blocked or had no core | 0.6 | 6.1 |
+| its threads slept for longer, or woke later | 0.3 | 1.6 |
+| **behind by** | 1.7 | 15.6 |
+
+#### Who was last
+
+Its work is the transactions and visits that it ran, against the mean owner's. Cores are stolen by its host, here while it was an owner.
+
+| name | owner in | last in | by, ms | its work | cores stolen |
+|---|--:|--:|--:|--:|--:|
+| worker-7 | 73% | 25% | 1.6 | 0.97 | 1.3 |
+| worker-1 | 83% | 24% | 1.2 | 1.00 | 0.9 |
+| worker-5 | 62% | 19.3% | 1.6 | 1.03 | 1.0 |
+| worker-9 | 27% | 15.0% | 2.0 | 0.97 | 2.0 |
+| worker-3 | 79% | 6.2% | 0.9 | 1.00 | 0.2 |
+| worker-6 | 9.3% | 4.4% | 2.1 | 1.03 | 1.6 |
+| worker-0 | 17.3% | 4.2% | 3.8 | 1.00 | 1.5 |
+| worker-4 | 29% | 1.5% | 1.9 | 1.03 | 0.1 |
+| worker-2 | 21% | 0.9% | 2.2 | 1.00 | 0.3 |
+| worker-10 | 0.0% | 0.0% |  |  |  |
+| worker-11 | 0.0% | 0.0% |  |  |  |
+| worker-8 | 0.0% | 0.0% |  |  |  |
+
+#### Views
+
+A pause lasts from the last epoch of one view to the first new epoch of the next.
+
+| view | from second | workers | machines | epochs | pause, ms | first epoch | median | longest | most cores stolen from an owner |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 0.0 | 32 | 4 | 65 |  | 8.4 | 40 | 166 | 2.6 |
+| 7 | 2.7 | 32 | 4 | 89 | 67 | 88 | 25 | 94 | 2.0 |
+| 8 | 5.0 | 32 | 4 | 10 | 54 | 69 | 69 | 198 | 3.4 |
+| 9 | 5.7 | 32 | 4 | 256 | 20 | 104 | 25 | 104 | 2.0 |
+| 10 | 11.8 | 32 | 4 | 119 | 31 | 52 | 23 | 136 | 1.6 |
+| 11 | 14.5 | 32 | 4 | 38 | 72 | 53 | 31 | 111 | 1.8 |
+| 12 | 16.0 | 32 | 4 | 709 | 66 | 76 | 21 | 151 | 1.0 |
+
+#### Machines
+
+Means over the load, for all of a machine's processes.
+
+| name | role | cores busy | cores stolen | disk busy | MB/s sent |
+|---|--:|--:|--:|--:|--:|
+| gateway-0 | gateway | 1.2 | 0.1 | 0.0% | 19.4 |
+| gateway-1 | gateway | 1.3 | 0.2 | 0.0% | 19.4 |
+| gateway-2 | gateway | 1.7 | 0.3 | 0.0% | 18.5 |
+| load | load | 2.0 | 1.2 | 0.0% | 31 |
+| log-0 | log | 0.9 | 1.5 | 35% | 0.2 |
+| log-1 | log | 1.1 | 0.7 | 30% | 0.3 |
+| log-2 | log | 1.7 | 0.0 | 29% | 53 |
+| worker-0 | worker | 1.6 | 1.1 | 0.0% | 16.4 |
+| worker-1 | worker | 2.4 | 0.8 | 0.0% | 44 |
+| worker-2 | worker | 1.4 | 0.8 | 0.0% | 16.5 |
+| worker-3 | worker | 2.3 | 0.2 | 0.0% | 43 |
+| worker-4 | worker | 1.7 | 1.1 | 0.0% | 24 |
+| worker-5 | worker | 2.2 | 0.9 | 0.0% | 33 |
+| worker-6 | worker | 1.7 | 2.5 | 0.0% | 9.7 |
+| worker-7 | worker | 2.3 | 1.3 | 0.0% | 40 |
+| worker-8 | worker | 1.8 | 4.1 | 0.0% | 4.7 |
+| worker-9 | worker | 1.7 | 1.9 | 0.0% | 18.3 |
+| worker-10 | worker | 1.7 | 3.4 | 0.0% | 4.6 |
+| worker-11 | worker | 1.6 | 2.7 | 0.0% | 4.7 |
