@@ -55,7 +55,7 @@ Instructions do not show its two cache misses, nor the work of standbys and snap
 - **Clusters with earlier IDs keep the step.** A stored reply has a fingerprint of its call, and not its root, so no migration can make its mark.
   Such a cluster is no slower than before, and gains the step when its last old ID expires. One ordinary ID is enough to keep it for good. The designs without marks
   would have served those clusters too, which is the best argument for them. Old IDs never grow, so readers could hold a filter of them. We did not build that.
-- **A reused ID runs once, in vain,** if its call has another root. That is no worse than a call with a new ID. The same holds for a repeat after an upgrade that gave its type's name to another type.
+- **A reused ID runs in vain each time that it is sent,** if its call has another root. That is no worse than a call with a new ID, but it is worse than before: [a check](short-path-check.md#what-costs-only-time) made such a call crash and stall workers. The same holds for a repeat after an upgrade that gave its type's name to another type.
 
 ## How they are kept
 
