@@ -63,6 +63,9 @@ pub(crate) struct Verdict {
     /// The time that the workers should carry on. A minority's clocks have no part in it, or they could
     /// drag the time along, a little in each epoch.
     pub(crate) proven: Option<u64>,
+    /// Whether the coordinators may take that time. They keep the latest that they hear, and the owners ask them in
+    /// turn. So while no vote of all clocks checks it, one fast clock could drive that circle.
+    pub(crate) is_news: bool,
     pub(crate) record: TimeRecord,
 }
 
@@ -111,7 +114,8 @@ pub(crate) fn decide(previous: Previous, members: &[Member], readings: &[Reading
     if fewer_since.is_some_and(|since| last >= since + micros(MACHINE_MEMORY)) {
         (record.machines, record.fewer_since) = (present, None);
     }
-    Verdict { time, proven, record }
+    let is_news = shown.is_some() || readings.len() >= members.len();
+    Verdict { time, proven, is_news, record }
 }
 
 /// The median of these times, if more than half of all `voters` are close to it.

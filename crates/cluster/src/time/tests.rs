@@ -62,7 +62,7 @@ impl Cluster {
             Vec::from_iter((0..).zip(&clocks).zip(&self.workers).map(|((worker, now), own)| {
                 Reading { worker, wall: now.unix_micros, carried: own.with(&answers, *now) }
             }));
-        let Verdict { time, proven, record } = decide(self.previous, &members, &readings);
+        let Verdict { time, proven, record, .. } = decide(self.previous, &members, &readings);
         self.previous.record = record;
         let Some((time, proven)) = time.zip(proven) else {
             return Err(record.standstill.unwrap().code());

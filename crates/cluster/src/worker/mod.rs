@@ -351,7 +351,7 @@ impl Worker {
 
     /// For its heartbeats, so that the coordinators carry the time too.
     pub fn carried_time(&self) -> CarriedTime {
-        self.steps.clock.carried
+        self.steps.clock.news()
     }
 
     /// Takes what the last process in this worker's folder has left, before any event.

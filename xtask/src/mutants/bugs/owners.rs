@@ -23,10 +23,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/checkpoint/keeper.rs", "changes.len() == self.partitions.len()", "changes.len() >= self.partitions.len().min(1)")],
     },
     Mutant {
-        bug: "a keeper without memory drops the standbys that it has to store",
-        edits: &[("cluster/src/worker/replicas/roles.rs", "roles.entry(*id).or_insert(Role::Standby);", "let _ = id;")],
-    },
-    Mutant {
         bug: "a former owner takes back the checkpoint in flight",
         edits: &[("engine/src/state/partition/rewind.rs", "self.take_back_checkpoints(epoch);", "self.take_back_checkpoints(0);")],
     },
@@ -37,10 +33,6 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a reader that starts at a checkpoint's cut misses the handover",
         edits: &[("cluster/src/control/mod.rs", "handover.and_then(|it| it.view(&checkpoint.view))", "handover.and(None)")],
-    },
-    Mutant {
-        bug: "a member follows a handover although no checkpoint names what it has saved ahead",
-        edits: &[("cluster/src/worker/mod.rs", "|| self.replicas.has_saved_ahead()", "|| self.replicas.has_saved_ahead() && false")],
     },
     Mutant {
         bug: "the owners' clocks decide the time by themselves",

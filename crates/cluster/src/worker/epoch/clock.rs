@@ -9,7 +9,9 @@ use crate::worker::Now;
 
 #[derive(Default)]
 pub(crate) struct Clock {
-    pub(crate) carried: CarriedTime,
+    carried: CarriedTime,
+    /// Whether the coordinators may take what it carries.
+    is_news: bool,
     pub(crate) coordinators: Arc<[CarriedTime]>,
     /// The cause of a standstill that it has logged.
     logged: Option<&'static str>,
@@ -21,6 +23,10 @@ impl Clock {
         Reading { worker, wall: now.unix_micros, carried }
     }
 
+    pub(crate) fn news(&self) -> CarriedTime {
+        if self.is_news { self.carried } else { CarriedTime::default() }
+    }
+
     /// Whether its wall clock does not bear out the time that it and the coordinators carry.
     pub(crate) fn doubts_time(&self, now: Now) -> bool {
         self.read(0, now).carried.is_none_or(|it| !is_close(it, now.unix_micros))
@@ -30,12 +36,74 @@ impl Clock {
     pub(crate) fn follow(&mut self, verdict: Verdict, last: u64, is_fresh: bool, now: Now) {
         if let Some(time) = verdict.proven.filter(|_| is_fresh) {
             self.carried.learn(time, now);
+            self.is_news = verdict.is_news;
         }
         let cause = verdict.record.standstill.map(Standstill::code);
         if std::mem::replace(&mut self.logged, cause) != cause {
             match verdict.record.advice(last) {
                 Some(advice) => tracing::warn!("{advice}"),
                 None => tracing::info!("the cluster's time moves again"),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Member;
+    use crate::time::{LastSends, Previous, decide};
+
+    const START: u64 = 1_800_000_000_000_000;
+
+    /// Nine machines run for a second, and then three of them for a minute. From then on, both of the first one's
+    /// clocks run at this speed. Returns the time's greatest error, in microseconds.
+    fn worst_error(coordinators: usize, percent: u64) -> u64 {
+        let member = |n| Member { address: format!("{n}:1"), ..Member::default() };
+        let members = Vec::from_iter((0..9).map(member));
+        let mut clocks: [Clock; 9] = Default::default();
+        let mut coordinators =
+            vec![(CarriedTime::default(), [LastSends::default(); 9]); coordinators];
+        let (mut previous, mut worst) = (Previous::default(), 0);
+        let at =
+            |micros| Now { elapsed: Duration::from_micros(micros), unix_micros: START + micros };
+        for micros in (0..61_000_000_u64).step_by(100_000) {
+            let since = micros.saturating_sub(1_000_000);
+            let now = |n| at(if n == 0 { micros - since + since * percent / 100 } else { micros });
+            for (n, clock) in clocks.iter_mut().enumerate() {
+                let news = clock.news().news(now(n));
+                let answers = coordinators.iter_mut().map(|(time, sends)| {
+                    let mut answer = CarriedTime::default();
+                    answer.take_answer(
+                        time.answer(news, &mut sends[n], at(micros)),
+                        now(n),
+                        now(n),
+                    );
+                    answer
+                });
+                clock.coordinators = answers.collect();
+            }
+            let owners = 0..if since == 0 { 9 } else { 3 };
+            let readings = Vec::from_iter(owners.clone().map(|n| clocks[n].read(n as u16, now(n))));
+            let verdict = decide(previous, &members, &readings);
+            owners.for_each(|n| clocks[n].follow(verdict, previous.time, true, now(n)));
+            previous.time = previous.time.max(verdict.time.expect("the time moves"));
+            previous.record = verdict.record;
+            worst = worst.max(previous.time.abs_diff(START + micros));
+        }
+        worst
+    }
+
+    #[test]
+    fn one_owner_whose_clocks_run_fast_or_slow_does_not_drag_the_time_along() {
+        for coordinators in 0..=3 {
+            for percent in [50, 110, 200] {
+                assert!(
+                    worst_error(coordinators, percent) <= 1_000_000,
+                    "{coordinators} {percent}"
+                );
             }
         }
     }
