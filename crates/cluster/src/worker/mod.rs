@@ -287,6 +287,11 @@ impl Worker {
             || self.replicas.is_keeper_unfed(cx)
     }
 
+    /// The number of the newest view that no handover has made, or 0.
+    pub fn home_view(&self) -> ViewNumber {
+        self.context.history.log().home().map_or(0, |it| it.number)
+    }
+
     /// The epoch of the last checkpoint whose announcement it has read, or 0.
     pub fn newest_checkpoint(&self) -> Epoch {
         self.context.history.base()

@@ -14,7 +14,8 @@ use tokio::time::{sleep, timeout};
 
 pub(super) struct ViewCheck {
     log: Arc<dyn Log>,
-    /// The newest view and checkpoint that the worker has read, and how far it has read the control log.
+    /// The newest home view and checkpoint that the worker has read, and how far it has read the control log.
+    /// A handover ends nothing that uses the store.
     view: AtomicU64,
     checkpoint: AtomicU64,
     read: AtomicU64,
@@ -25,9 +26,9 @@ impl ViewCheck {
         Arc::new(Self { log, view: 0.into(), checkpoint: 0.into(), read: 0.into() })
     }
 
-    pub(super) fn note(&self, condition: &Condition, checkpoint: Epoch) {
+    pub(super) fn note(&self, condition: &Condition, home: ViewNumber, checkpoint: Epoch) {
         if let Some(read) = condition.read {
-            self.view.store(condition.view, Release);
+            self.view.store(home, Release);
             self.checkpoint.store(checkpoint, Release);
             self.read.store(read, Release);
         }
