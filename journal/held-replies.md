@@ -43,6 +43,9 @@ So the checker has a gateway of its own, which runs the production rule with no 
 Each keeps a separate account of its frames, and the run fails if one is released without its cut, dropped while its cut may still come, or held after its fate is known. The planted bugs are in the area `held replies`.
 Each was found within the first eight seeds, but for one at seed 233. That a hub confirms a spoke's replies after their view has ended was not found in 600, so the transcript `late_replies_of_a_spoke` covers it.
 
+At first the checker's gateway also dropped frames after 5 s. In a long outage of the log, a client's gateway could then release a reply that the checker never saw, and the run failed for a call without one.
+It now keeps them, and whichever gateway releases a frame first has it judged.
+
 The poison that kills a worker "before it replies" was meant to strike after a cut is accepted. It would now have struck before. So the simulator withholds that epoch's replies, and kills the worker when it confirms them.
 
 Two tests that expect a known issue each ran one seed, and passed after this change without a fix. [W134](bugs/W134.md) now plays its case directly, and [B39](bugs/B39.md) slows its seed down.

@@ -43,7 +43,10 @@ struct Frame {
     from: Node,
     attempt: EpochAttempt,
     replies: Bytes,
-    arrived: Duration,
+    /// When its holder drops it. The checker's gateway never does.
+    deadline: Duration,
+    /// Whether the checker has seen it, or another gateway's copy of it.
+    is_judged: Rc<Cell<bool>>,
     /// It was released, or has passed the deadline.
     is_done: Cell<bool>,
 }
@@ -86,7 +89,7 @@ impl Holder {
             }
         }
         let now = world.scheduler.now();
-        self.held.discard(|it| now - it.arrived > DEADLINE && !it.is_done.replace(true));
+        self.held.discard(|it| now > it.deadline && !it.is_done.replace(true));
         let newest_view = world.log.borrow().control.view_number();
         let last_epoch = log.last_cut().map_or(0, |cut| cut.epoch);
         self.given.retain(|frame| {
@@ -186,14 +189,16 @@ impl World {
         attempt: EpochAttempt,
         replies: Bytes,
     ) {
-        let frame = move |arrived| Frame {
+        let is_judged = Rc::default();
+        let frame = move |deadline| Frame {
             from,
             attempt,
             replies: replies.clone(),
-            arrived,
+            deadline,
+            is_judged: Rc::clone(&is_judged),
             is_done: false.into(),
         };
-        self.gateways.borrow_mut().ideal.hold(frame(self.scheduler.now()));
+        self.gateways.borrow_mut().ideal.hold(frame(Duration::MAX));
         self.release_to_checker(None);
         let (world, index) = (Rc::clone(self), gateway.0 as usize);
         self.send(from, Node::Gateway(index), move || {
@@ -202,7 +207,7 @@ impl World {
                 if holder.recent_cuts.back() >= Some(&attempt.epoch) {
                     world.count("replies that came after their cut");
                 }
-                holder.hold(frame(world.scheduler.now()));
+                holder.hold(frame(world.scheduler.now() + DEADLINE));
             }
             world.release_at(index, None);
         });
@@ -226,7 +231,14 @@ impl World {
     fn release_to_checker(&self, confirmed: Option<EpochAttempt>) {
         let released =
             self.gateways.borrow_mut().ideal.release(self, &self.log.borrow().control, confirmed);
-        released.iter().for_each(|frame| self.judge(frame.from, &frame.replies));
+        released.iter().for_each(|frame| self.judge_once(frame));
+    }
+
+    /// A gateway that lags can be the first, if it knows a cut that the checker's has forgotten.
+    fn judge_once(&self, frame: &Frame) {
+        if !frame.is_judged.replace(true) {
+            self.judge(frame.from, &frame.replies);
+        }
     }
 
     fn release_at(&self, index: usize, confirmed: Option<EpochAttempt>) {
@@ -239,6 +251,7 @@ impl World {
                 }
                 None => "replies released by their cut",
             });
+            self.judge_once(&frame);
             self.pass_to_clients(&frame.replies);
         }
     }
