@@ -432,6 +432,11 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W157](W157.md) | A true repeat got `id_reused` if it had an `int` for a `float` beside a new member | fixed |
 | [B77](B77.md) | A sound upgrade was refused if a validator around a union picks its class | fixed |
 | [W158](W158.md) | More upgrades pass that change a union's class or a conversion's member | fixed |
+| [W170](W170.md) | An upgrade missed edits of what a conversion uses | partly fixed |
+| [W171](W171.md) | A stock in a cached result never runs out | open |
+| [W172](W172.md) | Some changes to global state outlive their call | open |
+| [W173](W173.md) | A set-up with its flag in a library aborts only once | open |
+| [B90](B90.md) | Making an instance of a protocol's subclass always aborted | fixed |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
 | [B71](B71.md) | An application with a union of Pydantic models in a field did not start | fixed |
 | [K7](K7.md) | Events that were lost at a topic's start counted as dropped | partly fixed |

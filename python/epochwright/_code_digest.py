@@ -11,6 +11,7 @@ import enum
 import functools
 import gc
 import hashlib
+import inspect
 import itertools
 import os
 import sys
@@ -116,19 +117,20 @@ class _Walk:
         if isinstance(thing, MethodType):
             return thing.__func__, thing.__self__
         if isinstance(thing, enum.Enum):
-            return type(thing), thing.name, thing.value
+            return type(thing), thing.name, thing.value, _attributes(thing)
         if isinstance(thing, property | functools.cached_property):
             return [getattr(thing, "fget", None) or getattr(thing, "func", None)]
         if isinstance(thing, classmethod | staticmethod) or hasattr(thing, "__wrapped__"):
-            return [thing.__wrapped__]
+            counts = is_own(type(thing)) or is_own(inspect.unwrap(thing))
+            return type(thing), thing.__wrapped__, _attributes(thing) if counts else None
         try:
             own = copyreg.dispatch_table.get(type(thing))
             made = own(thing) if own else thing.__reduce_ex__(4)
             return [made] if isinstance(made, str) else [*made[:3], *map(_listed, made[3:5])]
         except Exception:
-            # It cannot be copied, as a lock or a constraint cannot.
+            # It cannot be copied, as a constraint, a cache or a `MappingProxyType` cannot.
             shown: Any = getattr(thing, "__rich_repr__", tuple)()
-            return type(thing), [*shown], getattr(thing, "__dict__", None)
+            return type(thing), [*shown], _attributes(thing), gc.get_referents(thing)
 
 
 def _module(thing: Any) -> dict[str, Any]:
@@ -154,6 +156,12 @@ def is_own(thing: Any) -> bool:
     )
 
 
+def _attributes(thing: Any) -> dict[str, Any]:
+    """Without those that Python has given it, such as its documentation."""
+    held = getattr(thing, "__dict__", {})
+    return {name: it for name, it in held.items() if not name[0] == name[-1] == "_"}
+
+
 def _listed(items: Iterable[Any] | None) -> list[Any]:
     return [*(items or ())]
 
@@ -172,7 +180,7 @@ def _members(cls: Any) -> list[Any]:
     """Code may make an enum's member by its number, and a record by position or with defaults."""
     if isinstance(cls, enum.EnumType):
         members: Any = cls.__members__
-        return [(name, it.value) for name, it in members.items()]
+        return [(name, it.value, _attributes(it)) for name, it in members.items()]
     if found := getattr(cls, "__pydantic_decorators__", None):
         # Their names make the validators count, and their annotations may have more.
         hints = [it.metadata for it in cls.__pydantic_fields__.values()]

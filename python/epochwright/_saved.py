@@ -298,7 +298,12 @@ class SavedNames(Saved):
         old, new = self.contents, dict.fromkeys(self.contents, _MISSING) | self._names
         changed = [it for it in new if old.get(it, _MISSING) is not new[it] and self._is_own(it)]
         self._write({name: old.get(name, _MISSING) for name in changed})
-        return [f"{self.name}.{name}" for name in changed]
+        return [f"{self.name}.{name}" for name in changed if not self._replaces_itself(name)]
+
+    def _replaces_itself(self, name: Any) -> bool:
+        """A class that derives from a `Protocol` looks for its `__init__` when it is first used."""
+        found = getattr(self.target, name, None) if name == "__init__" else None
+        return getattr(found, "__name__", None) == "_no_init_or_replace_init"
 
     def _is_own(self, name: Any) -> bool:
         is_prepared = isinstance(self.target, type) and f"{name}".startswith(_PREPARED)

@@ -118,6 +118,12 @@ STOCK = library.Stock()
 def set_up_once(): pass
 @library.Memo
 def remembered(key): pass
+
+import typing
+class Fee(typing.Protocol):
+    def cents(self): ...
+class FlatFee(Fee):
+    def cents(self): return 5
 """
 Run = Callable[..., Any]
 
@@ -197,6 +203,7 @@ def test_a_set_up_a_counter_and_a_cache_abort_alike(run: Run, code: str) -> None
         "SETTINGS.total + int(Script('a').run('', 'SETTINGS.total')) + SETTINGS.total",
         "with tracing(): traced()",
         "[price(n % 5) for n in range(50)]",
+        "FlatFee().cents()",
     ],
 )
 def test_what_changes_nothing_commits(run: Run, code: str) -> None:

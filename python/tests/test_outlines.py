@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 
+from epochwright import _caches
 from epochwright._outline import outline
 
 SOURCE = '''
@@ -90,16 +91,16 @@ OTHERS = {"rates": "PER_DOLLAR = 19\nPER_EURO = 20", "later": "def rate(): retur
 
 @pytest.fixture
 def changes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> object:
-    def described(main: str, old: str, new: str) -> str:
-        for name, text in (OTHERS | {main: SOURCE}).items():
+    def described(main: str, source: str, old: str, new: str) -> str:
+        for name, text in (OTHERS | {main: source}).items():
             monkeypatch.setitem(sys.modules, name, module := ModuleType(name))
             module.__file__ = str(tmp_path / f"{name}.py")
             exec(compile(text.replace(old, new), module.__file__, "exec"), vars(module))
         return outline({"": module.Old}, module.convert)
 
-    def differ(old: str, new: str) -> bool:
-        assert any(old in it for it in (SOURCE, *OTHERS.values())), old
-        return described("first", "", "") != described("second", old, new)
+    def differ(old: str, new: str, source: str = SOURCE) -> bool:
+        assert any(old in it for it in (source, *OTHERS.values())), old
+        return described("first", source, "", "") != described("second", source, old, new)
 
     return differ
 
@@ -123,6 +124,50 @@ def test_an_edit_of_anything_that_reads_a_stored_value_is_seen(changes: Any) -> 
         assert changes(number, number + "0"), number
     assert changes("data: bytes", "data: pydantic.Base64Bytes")
     assert changes("=12", "=12, extra='allow'")
+
+
+HELD = """
+import enum, functools, types
+import rates
+
+class Old(enum.Enum):
+    A = 0
+
+class Coin(enum.Enum):
+    EUR = "eur", 100
+    def __new__(cls, code, cents):
+        it = object.__new__(cls)
+        it._value_, it.cents = code, cents
+        return it
+
+class Times:
+    def __init__(self, function, by): functools.update_wrapper(self, function); self.by = by
+    def __call__(self): return self.__wrapped__() * self.by + 4
+
+FEES, CODES = types.MappingProxyType({"usual": 2}), {"gold": 3}.values()
+scaled = Times(lambda: 1, by=5)
+
+@functools.cache
+def as_in_a_file(): return vars(rates)["PER_" + WHICH.pop()]
+
+WHICH = ["EURO"]
+as_in_a_file()
+
+def convert(old: Old): return Coin(old).cents, FEES, CODES, scaled(), as_in_a_file()
+"""
+
+
+@pytest.mark.parametrize("number", ['", 100', '": 2', '": 3', "+ 4", "by=5", "= 20"])
+def test_no_object_hides_what_it_holds(changes: Any, number: str) -> None:
+    _caches.install()
+    assert changes(number, number + "0", HELD)
+    assert not changes(number, number, HELD)
+
+
+def test_what_a_library_has_cached_does_not_count(changes: Any) -> None:
+    _caches.install()
+    source = HELD + "import html\nscaled = functools.cache(html.escape)\nscaled('warm')"
+    assert not changes("warm", "hot", source)
 
 
 def test_other_edits_are_not(changes: Any) -> None:

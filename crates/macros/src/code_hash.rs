@@ -12,7 +12,7 @@ use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use syn::{ImplItem, Item, UseTree};
 
-use crate::value::{has_option, mentions};
+use crate::value::mentions;
 
 /// As `Outline::UNSEEN` in the engine. Each upgrade must then declare that the code is as it was.
 const UNSEEN: &str = "unseen";
@@ -57,6 +57,8 @@ struct Source {
     pieces: Vec<Piece>,
     /// How many items have each name.
     defined: BTreeMap<String, usize>,
+    /// The same for modules.
+    modules: BTreeMap<String, usize>,
 }
 
 /// An item, or one member of an `impl` block.
@@ -65,7 +67,7 @@ struct Piece {
     names: Words,
     /// For an `impl`: one of these must be mentioned too, unless all are of other crates.
     owners: Words,
-    /// An import counts only where it chooses among several items of one name.
+    /// An import counts only where it may choose among several items or modules of one name. A glob has no names.
     is_import: bool,
     tokens: Vec<String>,
 }
@@ -74,10 +76,15 @@ impl Source {
     fn new(items: &[Item]) -> Self {
         let mut source = Self::default();
         source.add_all(items);
-        let Self { pieces, defined } = &mut source;
+        let Self { pieces, defined, modules } = &mut source;
         pieces.iter_mut().for_each(|it| it.owners.retain(|name| defined.contains_key(name)));
-        pieces
-            .retain(|it| !it.is_import || it.names.iter().any(|name| defined.get(name) > Some(&1)));
+        let shared = defined.iter().chain(&*modules).filter(|it| *it.1 > 1);
+        let shared = Words::from_iter(shared.map(|it| it.0.clone()));
+        for import in pieces.iter_mut().filter(|it| it.is_import) {
+            let is_glob = import.names.is_empty();
+            import.names = if is_glob { shared.clone() } else { &import.names & &shared };
+        }
+        pieces.retain(|it| !it.is_import || !it.names.is_empty());
         source
     }
 
@@ -103,7 +110,10 @@ impl Source {
 
     fn add_other(&mut self, item: &Item, siblings: &[Item]) {
         match item {
-            Item::Mod(it) if !it.attrs.iter().any(|it| has_option(it, "cfg", "test")) => {
+            Item::Mod(it)
+                if !it.attrs.iter().any(|it| tokens(&it.meta).concat() == "cfg(test)") =>
+            {
+                *self.modules.entry(it.ident.to_string()).or_default() += 1;
                 it.content.iter().for_each(|(_, items)| self.add_all(items));
             }
             Item::Trait(it) => self.define(defined_in(it.to_token_stream()), it),
@@ -148,11 +158,13 @@ impl Source {
             UseTree::Rename(it) if it.rename != "_" => {
                 self.define([it.rename.to_string()].into(), &quote!(#path #it));
             }
-            UseTree::Name(it) => {
-                let (names, tokens) = ([it.ident.to_string()].into(), tokens(&quote!(#path #it)));
+            UseTree::Name(_) | UseTree::Glob(_) => {
+                let tokens = tokens(&quote!(#path #tree));
+                let name = tokens.iter().rfind(|it| *it != "self").filter(|it| *it != "*");
+                let names = name.cloned().into_iter().collect();
                 self.pieces.push(Piece { names, owners: Words::new(), is_import: true, tokens });
             }
-            _ => {}
+            UseTree::Rename(_) => {}
         }
     }
 

@@ -55,6 +55,26 @@ fn an_edit_of_anything_that_a_conversion_reaches_changes_its_hash() {
 }
 
 #[test]
+fn so_does_any_import_that_chooses_among_items_of_one_name() {
+    let modules =
+        "mod one { mod rates { const FEE: u8 = 1; } } mod two { mod rates { const FEE: u8 = 2; } }";
+    for (import, name) in
+        [("rates::*", "FEE"), ("rates", "rates::FEE"), ("rates::{self}", "rates::FEE")]
+    {
+        let [one, two] = ["one", "two"].map(|it| {
+            hash(&format!("{modules} use {it}::{import}; fn fee() -> u8 {{ {name} }}"), "fee")
+        });
+        assert_ne!(one, two, "{import}");
+    }
+}
+
+#[test]
+fn only_a_module_of_tests_is_left_out() {
+    let source = "#[cfg(not(test))] mod rates { const FEE: u8 = 1; } fn fee() -> u8 { rates::FEE }";
+    assert_ne!(hash(source, "fee"), hash(&source.replace('1', "2"), "fee"));
+}
+
+#[test]
 fn other_edits_do_not() {
     for number in ["u64 { 1", "{ 3", "{ 5", "{ 6", "= 10", "{ 13", "{ 14"] {
         assert!(!changes(number, &format!("{number}0")), "{number}");

@@ -1,0 +1,14 @@
+# W172: some changes to global state outlive their call
+
+**Found** by [a check of the new rules](../rules-check.md).
+
+**Seen.** Equal calls on one worker committed different results:
+
+- `CONTEXT.flags[Inexact]` of a global `decimal.Context` was false for the first call, and true once that had divided.
+- A global `csv.reader` gave each call its next row. An assignment to a global XML element's `text` or `attrib` stayed, and so did an `RLock` that was not released.
+- A module that a function imports first, by a computed name, keeps what its top level adds to the application's tables. Only that worker has it, and it does not depend on a commit. `test_an_import_keeps_its_own_changes_and_sees_none_of_its_importers` shows that it stays.
+
+**Cause.** A context's flags are left out, since all arithmetic sets them. State in C is guarded only through its public methods. A top level runs once, so undoing it would leave the module without its entries.
+
+**Still open.** No fix was tried. Putting the flags back before each call of another entity would hide a rounding from a function that looks afterwards.
+For an import, the stricter rule is to abort and forget the module if its top level has changed earlier state.
