@@ -15,6 +15,8 @@ pub(super) struct Entry {
     pub(super) heartbeat: Heartbeat,
     first_heard: Duration,
     heard: Duration,
+    /// When it was last heard after a gap, or zero.
+    returned: Duration,
     /// When its recovery last began, got further or ended.
     progressed: Duration,
     /// When its progress counter last rose.
@@ -74,6 +76,9 @@ impl HeartbeatTable {
         let old = self.entries.get(&heartbeat.member.incarnation);
         if old.is_none_or(|old| old.heartbeat.beat < heartbeat.beat) {
             let first_heard = old.map_or(now, |old| old.first_heard);
+            let has_gap = |old: &Entry| now - old.heard > TUNING.detection.fresh;
+            let returned =
+                old.map_or(Duration::ZERO, |it| if has_gap(it) { now } else { it.returned });
             let same = old.filter(|old| old.heartbeat.recovery() == heartbeat.recovery());
             let progressed = same.map_or(now, |old| old.progressed);
             let (new, progress) = (heartbeat.condition, heartbeat.self_check.progress);
@@ -100,6 +105,7 @@ impl HeartbeatTable {
                 heartbeat,
                 first_heard,
                 heard: now,
+                returned,
                 progressed,
                 advanced,
                 standbys_advanced,
@@ -208,6 +214,13 @@ impl<'a> ClusterHealth<'a> {
     /// Whether steps wait for this member.
     pub(super) fn is_in_steps(&self, member: &Member) -> bool {
         self.newest.is_some_and(|it| it.members.contains(member))
+    }
+
+    /// For how long a member that owns nothing has been back, if it has been away. Such a one may have been
+    /// away for seconds, and its peers do not all learn of its return at once.
+    pub(super) fn back_for(&self, member: &Member) -> Option<Duration> {
+        let returned = self.heartbeats.entries.get(&member.incarnation)?.returned;
+        (!returned.is_zero() && !self.is_in_steps(member)).then(|| self.heartbeats.now - returned)
     }
 
     /// The place among all members of the one that has this index in steps.

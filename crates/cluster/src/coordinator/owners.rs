@@ -168,7 +168,10 @@ impl<'a> Choice<'a> {
         let places = Vec::from_iter(newest.members.iter().filter_map(|it| home.index_of(it)));
         let present =
             Vec::from_iter(newest.placement.owners.iter().map(|it| places[usize::from(*it)]));
-        let ready = Vec::from_iter(home.members.iter().map(|it| is_ready(health, it)));
+        // An heir needs the store for cold values, and each turn as an owner would put off its eviction.
+        let has_store = |it| health.heard_from(it).is_some_and(|it| it.self_check.reaches_store);
+        let ready =
+            Vec::from_iter(home.members.iter().map(|it| is_ready(health, it) && has_store(it)));
         let holders = home.partitions().zip(&present).map(|(id, owner)| {
             let holds = |at: usize| ready[at] && health.holds(&home.members[at], id);
             let others = home.holders(id).filter(|it| it == owner || holds(usize::from(*it)));

@@ -80,6 +80,37 @@ fn a_frozen_owner_is_left_out_within_60_ms_and_evicted_only_if_it_stays_away() {
 }
 
 #[test]
+fn nobody_is_evicted_because_one_peer_is_late_to_notice_that_a_standby_has_woken() {
+    for peer in 2..24 {
+        let mut rig = rig();
+        rig.frozen = vec![Node::Worker(0), Node::Worker(1)];
+        assert_eq!(rig.run(3000), 1);
+        rig.frozen.clear();
+        rig.separate(&[Node::Worker(0)], &[Node::Worker(peer)]);
+        rig.run(200);
+        rig.cuts.clear();
+        rig.run(1000);
+        assert_eq!(rig.home().number, 1, "{peer}");
+    }
+}
+
+#[test]
+fn a_standby_without_the_store_is_no_heir() {
+    let mut rig = rig();
+    let team = team_of(&rig, 0);
+    delay(&mut rig, team[0], 6);
+    rig.run(1000);
+    let workers = [2 * team[0], 2 * team[0] + 1].map(Node::Worker);
+    rig.separate(&workers, &[Node::Store]);
+    rig.run(2000);
+    team.iter().for_each(|it| delay(&mut rig, *it, if *it == team[0] { 0 } else { 6 }));
+    for _ in 0..30 {
+        rig.run(100);
+        assert!(!owning(&rig).contains(&team[0]));
+    }
+}
+
+#[test]
 fn a_late_machine_is_left_out_again_right_behind_the_first_cut_after_an_eviction() {
     let mut rig = rig();
     delay(&mut rig, 4, 4);

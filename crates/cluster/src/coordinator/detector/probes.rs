@@ -114,9 +114,12 @@ fn ends_of_broken_links<'a>(
     for member in health.members {
         // One network failure silences many links, whose timers expire one by one. Waiting for each
         // could blame the wrong end of the first.
-        let broken =
-            health.reports_on(member).filter(|it| it.1.silence >= TUNING.detection.broken_link / 2);
-        links.extend(broken.map(|(prober, report)| ([prober, member], report.silence)));
+        let is_long = |silence| silence >= TUNING.detection.broken_link / 2;
+        for (prober, report) in health.reports_on(member).filter(|it| is_long(it.1.silence)) {
+            let returns = [prober, member].into_iter().filter_map(|it| health.back_for(it));
+            let silence = returns.fold(report.silence, Duration::min);
+            links.extend(is_long(silence).then_some(([prober, member], silence)));
+        }
     }
     let is_unreachable = |member: &Member| {
         let is_broken = |it: &ProbeReport| it.silence >= TUNING.detection.broken_link / 2;
