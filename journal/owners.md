@@ -46,3 +46,59 @@ A lost machine's teammates then have half as much again until the shares are eve
 - **An heir lost its cache of the store's indexes** at every checkpoint and view. On the VMs, 15,000 repeats of old IDs then starved for minutes, and Ceph answered `SlowDown`. The cache now lasts for the process. That fix has not run on VMs.
 - **The simulator found a handover that replayed epochs,** in a log without outputs, and so lost the checkpoint in flight. A member now refuses such a handover.
 - **We first let a planned move end all handovers.** A move can take minutes, so the intent now outlasts them.
+- **One owner's fast clock dragged the time,** by 5 s in a tester's run. A few owners are no majority, so the time was only carried, and the coordinators keep the latest that they hear. They now take none from such epochs. The same circle exists without handovers while half of the machines are away, and is not fixed there.
+- **A scrub that met damage ended silently after any handover,** since it took the new number for the end of its view. A tester lost data that way. The fix is in the node, which the simulator does not run, and it has no test yet.
+- **A standby that woke from a freeze of 3 s was evicted, with one healthy owner.** One peer's report of the silence was still fresh, and looked like a broken link. Before handovers, nobody stayed a member through such a freeze.
+
+## What it gains
+
+[On twelve VMs](quiet-owners.md), the choice of owners gained about three times.
+
+These runs had twelve pretended machines of two workers on one host with 32 cores, a step delay of 1 ms, and the sale at 100,000 calls a second. Signals stopped four machines for 40% of the time, and one of the four changed every 5 s.
+They lack the last fix above. The figures of b852ea0f are from an earlier run.
+
+| seed | quiet, p50 / p99 in ms | 60 s of noise | ratios | views in the noise | longest gap when an owner freezes, ms |
+|---|--:|--:|--:|--:|--:|
+| 1 | 20 / 32 | 21 / 84 | 1.1 / 2.7 | 9 | 89 |
+| 2 | 21 / 30 | 22 / 81 | 1.1 / 2.7 | 11 | 103 |
+| 3 | 19 / 28 | 21 / 62 | 1.1 / 2.2 | 7 | 96 |
+| b852ea0f | | | 3.6 / 4.1 | | 143 |
+| the aim | | | 1.3 / 2 | | 60 |
+
+So the median meets its aim, and the p99 and the pause do not. We did not split that gap. A stall is reported only after 30 ms, and an epoch takes about 10.
+On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 6 to 20 of those. The rest was the append and the first epoch, whose readers connect again and fetch the backlog.
+
+## The traps
+
+| | |
+|---|---|
+| The writer of cuts follows from the view. | Done. A handover makes a numbered view. |
+| A view ends checkpoints and compactions. | Done, by the keeper. |
+| A standby must not answer reads. | Done. The simulator sends it some. |
+| A view drops the running reads of the store. | **Open.** With a slow store and 1.4 handovers a second, a tenth of the repeats of old IDs had no answer after 25 s. Keep them at an owner that keeps its partitions, and keep the manifests that a `Reader` has opened. |
+| Caches | In part. A former owner keeps its values, and a process its indexes. An heir fetches large values and stored replies. |
+| The vote on the time | In part. Standbys count, but do not vote. Doubt makes everyone an owner, which waits until all are ready. |
+| Inherited events | Done, as in any view. |
+| A view counts as a failure, and gateways resend. | A handover screens nothing and keeps the number of epochs in flight. Gateways still resend after 50 ms. |
+| Hubs, readers and the writer of cuts change places. | In part. Links and the control log's relay follow the home view. Shards and the writer of cuts follow the owners. |
+| The format, and gaps in a feed | Done. An heir fills a gap from the log. |
+
+## What remains, in order
+
+1. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. Begin with the scrub.
+2. **A member that is cut off from the store** stayed for 22 s and more while handovers came every second, and no checkpoint completed. It is no longer made an heir, which has not been tried on real processes. The wait for its eviction still begins again whenever it enters or leaves the steps, and `detector/saves.rs` forgets a late part at each view number.
+3. **The pause.** Let shards stay with readers that stay, and let those keep their unconfirmed input. A late leader of the log should move too, since each handover reads the backlog from it.
+4. **Delete the relief.** It still serves clusters of under nine machines, and owners that answer pings but wait for a CPU. A draft is on the branch `owners-no-relief`. See below.
+5. An eviction's view makes every member an owner for an epoch or two. A team that has lost a machine has uneven shares for 20 s. The owners widen only once a cut shows their load, which can take a second.
+6. A new copy still comes from the store, and not from a teammate. Each machine is pinged far more often than the choice needs.
+7. Two planted bugs were not found, in 550 and 250 seeds, and are left out: a keeper without memory drops the standbys that it must store, and a member follows a handover although it has saved writes ahead. Either those guards need tests, or they are not needed.
+8. In the simulator, `--handovers` still means upgrades, and these are `--owners`.
+
+### The draft without the relief
+
+It applies the one rule to every cluster with standbys. Without teams, a member must have been late for a second, and only late ones are left out. An owner's lost time counts as lateness, and is remembered while it owns nothing. The calm before a return doubles with each relapse.
+CPU probes remain only to evict a starved worker, which nothing else does where there are no standbys.
+
+193 of the coordinators' 198 tests pass on it, with six new ones in place of the relief's. Three of the five failures are in `noisy_hosts.rs`, and one each in `standbys.rs` and `zones.rs`. All five expect a relief.
+Nothing else has run, and it predates the last three fixes. Still to port are the reliefs in the simulator's `detection.rs` and `standbys.rs`, Larkspur's `zones.rs` and `client.rs`, three planted bugs, the recorded protocol and the manual.
+Two things need thought first. The relief works while the store hangs, when a member may ask for its share back. And a crowded single machine may hand over to no purpose.
