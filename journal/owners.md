@@ -49,6 +49,7 @@ A lost machine's teammates then have half as much again until the shares are eve
 - **One owner's fast clock dragged the time,** by 5 s in a tester's run. A few owners are no majority, so the time was only carried, and the coordinators keep the latest that they hear. They now take none from such epochs. The same circle exists without handovers while half of the machines are away, and is not fixed there.
 - **A scrub that met damage ended silently after any handover,** since it took the new number for the end of its view. A tester lost data that way. The fix is in the node, which the simulator does not run, and it has no test yet.
 - **A standby that woke from a freeze of 3 s was evicted, with one healthy owner.** One peer's report of the silence was still fresh, and looked like a broken link. Before handovers, nobody stayed a member through such a freeze.
+- **The test on real processes failed by chance,** since its own restart of the workers had input screened, and there are no handovers while that lasts. It now stops the coordinators meanwhile.
 
 ## What it gains
 

@@ -231,8 +231,17 @@ fn a_cluster_sells_without_a_zone_and_the_store_just_after_an_eviction() {
 #[test]
 #[ignore = "slow: nine machines"]
 fn a_team_sells_and_takes_checkpoints_without_its_slow_machine() {
-    let (_dir, mut cluster) = start(&["--no-restart", "--workers", "9"]);
+    // Teams need nine machines, and a busy host can get some relieved.
+    let (_dir, mut cluster) = start(&["--no-restart", "--workers", "12"]);
+    let tell_coordinators = |signal: &str| {
+        for node in cluster.manifest().with_role(Role::Coordinator) {
+            processes::signal(cluster.pid(&node.name).unwrap(), signal.parse().unwrap());
+        }
+    };
+    // A view for each kill would have input screened, and there are no handovers meanwhile.
+    tell_coordinators("SIGSTOP");
     let mut workers = spread_over_zones(&cluster);
+    tell_coordinators("SIGCONT");
     let (sale, status) = (Sale::start(&cluster), || Client::of(&cluster, 0).get("/v1/status").body);
     let stands_by = |worker: &str| {
         let status = status();
@@ -244,7 +253,8 @@ fn a_team_sells_and_takes_checkpoints_without_its_slow_machine() {
     for _ in 0..3 {
         eventually("three copies", || {
             let ready = gauge(&cluster, "standbys_ready")?.iter().sum::<f64>();
-            (ready >= 2.0 * status()["partitions"].as_f64()?).then_some(())
+            let has_teams = status()["members"].as_array()?.len() >= 9;
+            (has_teams && ready >= 2.0 * status()["partitions"].as_f64()?).then_some(())
         });
         slow = members(&cluster).remove(0);
         // It also wrote the cuts. Every checkpoint still needs its part.
