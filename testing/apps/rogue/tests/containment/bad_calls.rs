@@ -214,6 +214,7 @@ fn other_calls_commit_while_hundreds_hang() {
         });
         let (mut count, mut longest) = (0, Duration::ZERO);
         while reported() < 9 {
+            assert!(began.elapsed() < 10 * PROMISED, "only {} calls were reported", reported());
             let sent = Instant::now();
             count += 1;
             assert_eq!(rig.client.call(&format!("good-{count}"), "good", "add")["result"], count);
