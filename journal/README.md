@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options with their numbers, the
 wrong. Many figures come from a machine that was busy with other work, and say so. The figures to quote
 are in [docs/benchmarks/one-machine.md](../docs/benchmarks/one-machine.md).
 
-Options that lost are in the history, merged without their changes. An entry names each by its commit.
+Options that lost are in the history, merged without their changes. An entry names each by its commit, and [one lists what is unfinished](unfinished.md).
 
 Older entries use words that the code no longer does. [words.md](words.md) translates them.
 

@@ -90,7 +90,7 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. Begin with the scrub.
 3. **A member that is cut off from the store** stayed for 22 s and more while handovers came every second, and no checkpoint completed. It is no longer made an heir, which has not been tried on real processes. The wait for its eviction still begins again whenever it enters or leaves the steps, and `detector/saves.rs` forgets a late part at each view number.
 4. **The pause.** Let shards stay with readers that stay, and let those keep their unconfirmed input. A late leader of the log should move too, since each handover reads the backlog from it.
-5. **Delete the relief.** It still serves clusters of under nine machines, and owners that answer pings but wait for a CPU. A draft is on the branch `owners-no-relief`. See below.
+5. **Delete the relief.** It still serves clusters of under nine machines, and owners that answer pings but wait for a CPU. A draft is in commit 81737459. See below.
 6. An eviction's view makes every member an owner. On the VMs, epochs then took 263 ms for 2 s. On exactly nine machines, an eviction or a relief also ends the teams. A team that has lost a machine has uneven shares for 20 s. The owners widen only once a cut shows their load, which can take a second.
 7. A new copy still comes from the store, and not from a teammate. Each machine is pinged far more often than the choice needs.
 8. Two planted bugs were not found, in 550 and 250 seeds, and are left out: a keeper without memory drops the standbys that it must store, and a member follows a handover although it has saved writes ahead. Either those guards need tests, or they are not needed.

@@ -8,8 +8,8 @@ use serde_json::Value;
 
 use crate::jobs::{Job, Pool, quick_test_slots, quick_tests_at_once};
 
-/// The packages whose tests belong in [`Pool::Compute`].
-const CPU_BOUND: [&str; 3] = ["sim", "engine", "fuzz"];
+/// The packages and programs whose tests belong in [`Pool::Compute`].
+const CPU_BOUND: [&str; 4] = ["sim", "engine", "fuzz", "coordinator"];
 
 /// The slow tests, and the programs of quick ones, that a crowded machine can fail.
 const NEED_QUIET: [&str; 5] = [

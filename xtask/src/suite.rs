@@ -10,21 +10,19 @@ use crate::jobs::{self, Job, Pool};
 use crate::{deploy, known_bugs, mutants, programs, python, typescript};
 
 /// Jobs start in the order of the first of these that their names begin with, and others last. Long
-/// jobs come early, so that none is left to run alone at the end. Kafka's tests are the most
-/// sensitive to load, and come late, when the builds and the simulations are over.
-const ORDER: [&str; 12] = [
+/// jobs come early, so that none is left to run alone at the end.
+const ORDER: [&str; 11] = [
     "python",
-    "crates/engine/tests/serializable.rs",
-    "cargo",
-    "xtask deploy",
-    "examples/",
-    "testing/",
-    "crates/",
     "xtask",
+    "crates/engine/tests/serializable.rs",
+    "slow testing/sim/tests/seeds.rs two_",
+    "testing/apps/",
+    "examples/",
     "slow examples/",
-    "slow testing/",
-    "slow crates/snapshot/",
-    "slow crates/log/",
+    "crates/log/",
+    "crates/gateway/",
+    "testing/",
+    "slow",
 ];
 
 #[derive(clap::Args)]

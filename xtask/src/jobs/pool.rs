@@ -49,8 +49,10 @@ impl Pool {
         let [wrapper, options @ ..] = match self {
             Self::Quiet => return Command::new(program),
             Self::Timed => ["taskset", "--cpu-list", &shared],
+            // Other jobs wait for these, so they come before the simulations.
+            Self::Cargo | Self::Apart => ["nice", "--adjustment", "15"],
             // The kernel counts a core with only such work as idle, and takes it away at once.
-            Self::Cargo | Self::Apart | Self::Compute => ["chrt", "--idle", "0"],
+            Self::Compute => ["chrt", "--idle", "0"],
         };
         let mut command = Command::new(wrapper);
         command.args(options).arg(program);
