@@ -57,6 +57,8 @@ pub(crate) struct RunConfig {
     pub(crate) extension: Option<crate::actions::Extension>,
     /// Memory is short only in a fault, so workers keep their [standbys](mod@crate::standbys).
     pub(crate) has_room: bool,
+    /// Some workers have no room for standbys all the same, and must still hold what they store.
+    pub(crate) has_full_workers: bool,
     /// Half of the processes have room for very few unsaved writes, and all are lost now and then.
     pub(crate) is_cramped: bool,
     pub(crate) hands_over: bool,
@@ -131,6 +133,7 @@ impl RunConfig {
             has_additions: false,
             extension: None,
             has_room: false,
+            has_full_workers: false,
             is_cramped: false,
             hands_over: false,
             zones: None,
@@ -181,6 +184,7 @@ impl RunConfig {
         if rng.below(4) == 0 {
             (self.workers, self.hosts) = (pick(rng, &[9, 10, 12]), pick(rng, &[9, usize::MAX]));
         }
+        self.has_full_workers = rng.below(5) == 0;
     }
 
     /// Makes a redo take many rounds.

@@ -113,6 +113,14 @@ fn a_machine_has_one_vote_however_many_workers_it_runs() {
 }
 
 #[test]
+fn members_that_own_nothing_count_as_machines_so_a_lone_owner_cannot_move_the_time() {
+    let members = ["a:1", "b:1", "c:1"]
+        .map(|address| Member { address: address.into(), ..Member::default() });
+    let reading = Reading { worker: 0, wall: YEAR as u64, carried: Some(DAY as u64) };
+    assert_eq!(decide(Previous::default(), &members, &[reading]).time, Some(DAY as u64));
+}
+
+#[test]
 fn after_a_full_stop_a_minority_needs_the_others_or_an_operator() {
     let mut cluster = Cluster::of(4);
     cluster.stop(HOUR);

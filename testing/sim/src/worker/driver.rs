@@ -62,6 +62,9 @@ impl Driver {
         if world.config.is_cramped {
             settings.unsaved_bytes = [50, 500, usize::MAX, usize::MAX][world.below(4)];
         }
+        if world.config.has_full_workers && world.one_in(3) {
+            settings.state_bytes = 0;
+        }
         Self {
             worker: Worker::new(identity, settings, engine, progress),
             application,
