@@ -216,11 +216,6 @@ impl<'a> ClusterHealth<'a> {
         self.members.iter().position(|it| it == member)
     }
 
-    /// The members on the same machine, with this one.
-    pub(super) fn machine_of(&self, member: &Member) -> Vec<&'a Member> {
-        self.members.iter().filter(|other| other.machine() == member.machine()).collect()
-    }
-
     pub(super) fn heard_from(&self, member: &Member) -> Option<&Heartbeat> {
         self.heard.iter().copied().find(|heard| heard.member.incarnation == member.incarnation)
     }

@@ -6,9 +6,13 @@
 //!
 //! Machines that are not late are left out too, since any owner may be the next to turn slow. For that the others
 //! must be able to carry twice the recent peak. The owners widen when they get busy, and every member owns its
-//! share again once nobody has been late for a while.
+//! share again once nobody has been late for a while. That while doubles each time that it was too short, since
+//! some machines are slow only under load.
+//!
+//! Without teams, any two machines hold all copies of some partition, so there is less to choose from. Only members
+//! that have been late for a second are left out there. One that has stopped is evicted before that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_engine::WorkerIndex;
@@ -23,6 +27,8 @@ use crate::{Activity, ControlLog, ControlRecord, Handover, Member, View};
 /// One round trip is clearly longer than another if it exceeds this many times that, and `MARGIN` seconds more.
 const FACTOR: f32 = 2.0;
 const MARGIN: f32 = 0.000_5;
+/// The longest calm that it waits for is about three minutes.
+const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Owners {
@@ -33,6 +39,12 @@ pub(super) struct Owners {
     peak: (f32, Duration),
     /// Until then, its last proposal may be on its way, or the newest view has yet to earn its pause.
     quiet_until: Duration,
+    /// By incarnation, since when each member has been clearly later than the usual one.
+    late_since: BTreeMap<u64, Duration>,
+    /// When a handover last made every member an owner, unless another has followed.
+    returned: Option<Duration>,
+    /// How often in a row members were left out again soon after that.
+    relapses: u32,
 }
 
 impl Owners {
@@ -41,7 +53,13 @@ impl Owners {
         (self.troubled, self.quiet_until) = (now, now);
     }
 
-    pub(super) fn handed_over(&mut self, now: Duration) {
+    pub(super) fn handed_over(&mut self, now: Duration, is_home: bool) {
+        if is_home {
+            self.returned = Some(now);
+        } else if let Some(returned) = self.returned.take() {
+            let is_soon = now - returned < TUNING.detection.calm;
+            self.relapses = if is_soon { self.relapses + 1 } else { 0 };
+        }
         (self.troubled, self.quiet_until) = (now, now + TUNING.detection.pulse);
     }
 
@@ -54,25 +72,38 @@ impl Owners {
         may_propose: bool,
     ) -> Option<Proposal> {
         let (home, newest) = health.view.zip(health.newest)?;
-        if home.teams.is_empty() && health.is_at_home() {
-            return None;
-        }
-        let lateness = self.echoes.examine(now, health)?;
+        let mut lateness = self.echoes.examine(now, health)?;
         let busy = log.last_cut()?.busy_permille as f32 / 1000.0;
         let kept =
             TUNING.detection.calm.div_duration_f32(TUNING.detection.calm + now - self.peak.1);
         self.peak = (busy.max(self.peak.0 * kept), now);
         let usual = median(lateness.iter().map(|it| Some(it.machine)))?;
-        let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
-        if is_anyone_late {
-            self.troubled = now;
+        let calm = TUNING.detection.calm * (1 << self.relapses.min(MAX_DOUBLINGS));
+        let echoes = lateness.clone();
+        self.echoes.add_waits(now, health, calm, &mut lateness);
+        let wait = if home.teams.is_empty() { TUNING.detection.standstill } else { Duration::ZERO };
+        let (before, mut is_anyone_late) = (std::mem::take(&mut self.late_since), false);
+        for ((member, lateness), echo) in health.members.iter().zip(&mut lateness).zip(echoes) {
+            if !is_clearly_later(lateness.worst(), usual) {
+                continue;
+            }
+            let since = before.get(&member.incarnation).copied().unwrap_or(now);
+            self.late_since.insert(member.incarnation, since);
+            if now - since < wait {
+                *lateness = Lateness { own: usual, machine: usual };
+                continue;
+            }
+            is_anyone_late = true;
+            if health.is_in_steps(member) || is_clearly_later(echo.worst(), usual) {
+                self.troubled = now;
+            }
         }
         let hears_most = 2 * health.heard.len() > health.members.len();
         let has_run = log.checkpoint().is_some() && log.last_cut()?.view >= log.home()?.number;
         if !(may_propose && hears_most && has_run && now >= self.quiet_until) {
             return None;
         }
-        let is_calm = now - self.troubled >= TUNING.detection.calm;
+        let is_calm = now - self.troubled >= calm;
         let (owners, reason) = match why_home(health, log, is_upgrading, is_calm) {
             Some(why) => {
                 // A member that has stopped would stop every step.
@@ -80,9 +111,7 @@ impl Owners {
                 let is_due = !health.is_at_home() && is_everyone_there;
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
-            None if home.teams.is_empty() || (health.is_at_home() && !is_anyone_late) => {
-                return None;
-            }
+            None if health.is_at_home() && !is_anyone_late => return None,
             None => Choice::new(health, home, newest, &lateness).improvement(
                 busy,
                 self.peak.0,
@@ -156,6 +185,7 @@ struct Choice<'a> {
     /// By partition.
     present: Vec<WorkerIndex>,
     holders: Vec<Vec<WorkerIndex>>,
+    has_teams: bool,
 }
 
 impl<'a> Choice<'a> {
@@ -174,7 +204,8 @@ impl<'a> Choice<'a> {
             let others = home.holders(id).filter(|it| it == owner || holds(usize::from(*it)));
             Some(Vec::from_iter(others)).filter(|it| !it.is_empty()).unwrap_or(vec![*owner])
         });
-        Self { members: &home.members, lateness, holders: holders.collect(), present }
+        let has_teams = !home.teams.is_empty();
+        Self { members: &home.members, lateness, holders: holders.collect(), present, has_teams }
     }
 
     /// `busy` and `peak` are the work of all owners together, and `usual` is the median lateness.
@@ -206,6 +237,7 @@ impl<'a> Choice<'a> {
         let workers = workers.filter(|(lateness, _)| is_clearly_later(*lateness, usual));
         // A machine stays before a single worker of it does.
         let mut groups = Vec::from_iter(machines.chain(workers));
+        groups.retain(|(lateness, _)| self.has_teams || is_clearly_later(*lateness, usual));
         groups.sort_by(|one, other| other.0.total_cmp(&one.0));
 
         let mut is_in = vec![true; all.len()];

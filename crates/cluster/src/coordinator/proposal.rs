@@ -20,8 +20,6 @@ pub enum Reason {
     Upgrade,
     FailedUpgrade,
     Resize,
-    /// These members are slow, and hand their work to the others.
-    Relief(Vec<String>),
     Imbalance(Imbalance),
     /// These owners are late, and others have copies of their partitions.
     Lateness(Vec<String>),
@@ -34,7 +32,7 @@ pub enum Reason {
 impl Reason {
     /// Whether its view is prepared by an intent.
     pub(super) fn is_planned(&self) -> bool {
-        matches!(self, Self::Upgrade | Self::Resize | Self::Relief(_) | Self::Imbalance(_))
+        matches!(self, Self::Upgrade | Self::Resize | Self::Imbalance(_))
     }
 
     pub(super) fn evicts_only_the_living(&self) -> bool {
@@ -59,7 +57,6 @@ impl fmt::Display for Reason {
                 f.write_str("going back, since the new version's workers failed")
             }
             Self::Resize => f.write_str("workers are joining or leaving"),
-            Self::Relief(names) => write!(f, "relieving slow workers: {}", names.join(" ")),
             Self::Lateness(names) => {
                 let (named, more) = names.split_at(names.len().min(3));
                 write!(f, "steps waited for {}", named.join(", "))?;

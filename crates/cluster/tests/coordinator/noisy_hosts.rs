@@ -39,7 +39,6 @@ impl Hosts {
                 let lost = if members.contains(&(machine * WORKERS + place)) { lost } else { 0.0 };
                 let share = 1.0 - lost * if place == 0 { 1.9 } else { 1.0 };
                 (worker.engine_share, worker.cpu_probe_share) = (share, share);
-                worker.lateness = 4.0 * (lost - 0.028) as f32;
                 if self.stopped == Some(machine) {
                     // It is just short of being evicted.
                     (worker.engine_share, worker.cpu_probe_share) = (0.56, 0.35);

@@ -36,9 +36,6 @@ pub(super) fn examine<'a>(
         }
     }
     for &heard in &health.heard {
-        if baseline.is_held_back(heard) {
-            found.push(failed(&heard.member, Fault::Slow, Evidence::LostTime));
-        }
         if !heard.self_check.reaches_store {
             let fault = heard.recovery().map_or(Fault::STORE_WRITES, |_| Fault::STORE_READS);
             found.push(failed(&heard.member, fault, Evidence::Probe));

@@ -36,7 +36,7 @@ impl Recoveries {
     ) {
         self.episodes.retain(|_, it| last_cut < it.last_suspected + TUNING.detection.calm);
         for (case @ (_, symptom), since) in suspects {
-            if matches!(symptom.evidence, Evidence::Probe | Evidence::LostTime) {
+            if symptom.evidence == Evidence::Probe {
                 self.ailing.insert(*case, *since);
                 self.episodes.entry(symptom.evidence).or_default().last_suspected = now;
             }

@@ -68,8 +68,6 @@ pub(crate) enum Evidence {
     DisputedLink,
     /// It fails a test that every worker takes.
     Probe,
-    /// It gets on, but its machine keeps it from running for much of the time.
-    LostTime,
     /// The others wait for it, and no work explains that.
     Wait,
     /// A checkpoint waits for it, and it is not seen to pass small tests of the store.
@@ -90,7 +88,6 @@ impl fmt::Display for Evidence {
             Self::BrokenLink => "pings between it and a peer have failed",
             Self::DisputedLink => "pings between it and one other zone have failed",
             Self::Probe => "it has failed probes that others pass",
-            Self::LostTime => "its machine has kept it from running",
             Self::Wait => "the others have waited for it",
             Self::Save => "its part of a checkpoint and its small test writes have been late",
             Self::Upload => "its part of a checkpoint has been later than a peer's test",
@@ -126,7 +123,6 @@ impl Symptom {
             // Commits stop without the log, and go on without the store.
             (Evidence::Probe, Fault::LOG) => tuning.failed_probes..=tuning.blocking,
             (Evidence::Probe, _) => tuning.failed_probes..=4 * tuning.blocking,
-            (Evidence::LostTime, _) => tuning.standstill..=tuning.blocking,
             (Evidence::Wait, _) => blocking(1),
             // Longer than a write waits for a gateway of the store that has failed.
             (Evidence::Save | Evidence::Upload, _) => blocking(2),
