@@ -25,6 +25,7 @@ pub use control::ControlLog;
 pub use control::drain::Drain;
 pub use control::encoding::UnreadableRecord;
 pub use control::events::EventProgress;
+pub use control::handover::Handover;
 pub use control::intent::Intent;
 pub use control::lease::{Lease, Purpose};
 pub use control::output::{Output, Seal};

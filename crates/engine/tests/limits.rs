@@ -957,7 +957,7 @@ fn a_repeat_is_not_run_by_a_promoted_standby() {
         let parts = writes.by_partition().filter(|(id, _)| *id == standby.id());
         let parts = Vec::from_iter(parts.map(|(_, part)| part));
         standby.redo(&parts);
-        heirs.engines[0].promote(standby, 0, heirs.epoch);
+        heirs.engines[0].promote(standby, 0, None, heirs.epoch);
     }
     cluster.engines = heirs;
     assert_eq!(answers(&cluster.epoch(call("id", "once")))[&0], "0");

@@ -532,7 +532,7 @@ fn a_rewind_leaves_the_state_and_the_next_checkpoint_that_stopping_there_would()
         }
         for engine in &mut rewound.engines {
             let (standbys, epoch) = engine.step_down(BASE, accepted);
-            standbys.into_iter().for_each(|standby| engine.promote(standby, BASE, epoch));
+            standbys.into_iter().for_each(|standby| engine.promote(standby, BASE, None, epoch));
         }
         assert_eq!(rewound.fingerprint(), stopped.fingerprint(), "seed {seed}");
         expected.checkpoint(&mut stopped, accepted + 1);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochwright_cluster::time::Date;
-use epochwright_cluster::{ControlLog, ControlRecord, Member};
+use epochwright_cluster::{ControlLog, ControlRecord, Member, View};
 use epochwright_engine::Epoch;
 use epochwright_log::{Log, LogError, ReplicaStatus, Stream};
 use futures::TryStreamExt;
@@ -110,6 +110,7 @@ pub(crate) struct Status {
     max_epochs_to_finish: u32,
     pub(crate) busy_workers: f64,
     pub(crate) workers: Vec<WorkerStatus>,
+    members: Vec<MemberStatus>,
     /// The cluster's time, as in RFC 3339.
     time: String,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -128,6 +129,42 @@ pub(crate) struct Standstill {
 pub(crate) struct WorkerStatus {
     name: String,
     partitions: usize,
+}
+
+/// A worker of the home view, whether or not it owns anything.
+#[derive(Serialize)]
+struct MemberStatus {
+    name: String,
+    machine: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    zone: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    team: Option<u16>,
+    /// How many it owns, and of how many others it should have a copy.
+    partitions: usize,
+    standbys: usize,
+}
+
+impl MemberStatus {
+    fn all(view: &View, home: &View) -> Vec<Self> {
+        let all = home.members.iter().enumerate().map(|(index, member)| Self {
+            name: member.name.clone(),
+            machine: member.machine().into(),
+            zone: member.zone.clone(),
+            team: home.teams.get(index).copied(),
+            partitions: view.index_of(member).map_or(0, |it| view.placement.owned_by(it).count()),
+            standbys: 0,
+        });
+        let mut all = Vec::from_iter(all);
+        for id in home.partitions() {
+            for holder in home.holders(id).map(usize::from) {
+                if let Some(status) = all.get_mut(holder) {
+                    status.standbys += usize::from(view.owner_of(id) != home.members.get(holder));
+                }
+            }
+        }
+        all
+    }
 }
 
 impl Status {
@@ -160,6 +197,7 @@ impl Status {
             max_epochs_to_finish: cut.map_or(0, |cut| cut.max_epochs),
             busy_workers: cut.map_or(0.0, |cut| f64::from(cut.busy_permille) / 1000.0),
             workers: workers.filter(|worker| worker.partitions > 0).collect(),
+            members: view.zip(control.home()).map_or_else(Vec::new, |(view, home)| MemberStatus::all(view, home)),
         }
     }
 }

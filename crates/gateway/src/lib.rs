@@ -162,7 +162,7 @@ async fn serve_on(
     let in_flight = InFlight::new(gateway, application, shards, backpressure, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
     let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
-    tasks.spawn(links::maintain(workers, gateway, view, report));
+    tasks.spawn(links::maintain(workers, gateway, view, control.clone(), report));
     tasks
         .spawn(Dispatcher { in_flight, log, previews, submissions, links, control, metrics }.run());
 

@@ -1,4 +1,4 @@
-//! Keeps a connection to each worker of the newest view, on which that worker's replies arrive.
+//! Keeps a connection to each member of the home view, on which that worker's replies arrive.
 //!
 //! Workers send only final replies, so it does not matter which worker a reply comes from, whether
 //! that worker has since been evicted, or which route the reply took. While a worker is
@@ -10,7 +10,7 @@ use std::io;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochwright_cluster::{EpochTimes, Handshake, Member, Timing, TimingFrame};
+use epochwright_cluster::{ControlLog, EpochTimes, Handshake, Member, Timing, TimingFrame};
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, TryStreamExt};
@@ -37,12 +37,15 @@ pub(crate) async fn maintain(
     workers: Links,
     gateway: GatewayId,
     mut view: watch::Receiver<Vec<Member>>,
+    control: watch::Receiver<ControlLog>,
     events: mpsc::Sender<LinkEvent>,
 ) {
     let mut tasks = JoinSet::new();
     let mut links = BTreeMap::<Member, AbortHandle>::new();
     while view.changed().await.is_ok() {
-        let members = view.borrow_and_update().clone();
+        view.mark_unchanged();
+        // Those that own nothing may do so after the next handover.
+        let members = control.borrow().home().map(|it| it.members.clone()).unwrap_or_default();
         let departed = links.extract_if(.., |member, _| !members.contains(member));
         departed.for_each(|(_, link)| link.abort());
         while tasks.try_join_next().is_some() {}

@@ -78,14 +78,19 @@ impl Snapshots {
                 Manifest { partitions, ..Manifest::default() }
             }
         };
+        Ok(self.writer(view, worker, manifest, from.map_or(0, |checkpoint| checkpoint.epoch)))
+    }
+
+    /// `manifest` is as of the checkpoint at `epoch`.
+    pub(crate) fn writer(&self, view: &View, worker: WorkerIndex, manifest: Manifest, epoch: Epoch) -> Writer {
         let manifest = Manifest { incarnation: incarnation(view, worker), ..manifest };
         let salt = Salt(view.secret.hash(&manifest.incarnation.unwrap_or(0).to_le_bytes()) as u32);
         self.value_indexes.keep_only(&manifest);
-        let policy = Policy::new(self.tuning, from.map_or(0, |checkpoint| checkpoint.epoch));
+        let policy = Policy::new(self.tuning, epoch);
         let (index_reads, superseded) = Default::default();
         let state = State { manifest, policy, index_reads, superseded, staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));
-        Ok(Writer {
+        Writer {
             snapshots: self.clone(),
             view: view.number,
             worker,
@@ -93,7 +98,7 @@ impl Snapshots {
             secret: view.secret,
             state,
             cache: Arc::default(),
-        })
+        }
     }
 }
 

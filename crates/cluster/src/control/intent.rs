@@ -21,7 +21,8 @@ impl Intent {
     /// Identifies this intent when a worker reports that it is prepared. It covers named fields, and
     /// not the whole view, so releases that know different fields agree on it.
     pub fn fingerprint(&self) -> u64 {
-        let named = (self.view.fingerprint(), &self.view.placement.owners, &self.view.standbys);
+        let View { placement, standbys, second_standbys, .. } = &self.view;
+        let named = (self.view.fingerprint(), &placement.owners, standbys, second_standbys);
         xxh3_64(&postcard::to_stdvec(&named).expect("a vector takes any write"))
     }
 }

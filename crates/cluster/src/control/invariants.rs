@@ -22,7 +22,9 @@ impl Cut {
         );
         if let Some(checkpoint) = &self.checkpoint {
             assert!(checkpoint.epoch <= epoch, "a checkpoint is announced before its cut");
-            assert_eq!(checkpoint.view.number, self.view, "a checkpoint outlived its view");
+            let handed_over = self.metadata.handover.as_ref().map(|it| it.number);
+            let view = handed_over.unwrap_or(checkpoint.view.number);
+            assert_eq!(view, self.view, "a checkpoint outlived its home view");
         }
     }
 }
@@ -32,11 +34,11 @@ impl View {
         let (workers, owners) = (self.placement.workers, &self.placement.owners);
         assert_eq!(usize::from(workers), self.members.len(), "a placement for other members");
         assert!(
-            owners.iter().chain(&self.standbys).all(|worker| *worker < workers),
+            self.partitions().flat_map(|id| self.holders(id)).all(|worker| worker < workers),
             "a partition is placed outside its view"
         );
         assert!(
-            self.standbys.is_empty() || self.standbys.len() == owners.len(),
+            [&self.standbys, &self.second_standbys].iter().all(|it| [0, owners.len()].contains(&it.len())),
             "standbys are listed for other partitions"
         );
     }

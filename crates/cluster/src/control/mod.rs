@@ -5,6 +5,7 @@
 //! same rules to the same records, so all readers agree on one history:
 //!
 //! - A view is accepted if its number is the next one, and its members run one version.
+//! - A [handover] makes a view too. It is accepted if its number is the next one, and it names members.
 //! - A cut is accepted if it was made in the newest view and names the last accepted cut.
 //! - A [restore's cut](restore) is accepted only if the log has no view yet.
 //! - A crash report is accepted if it is new to the [`Quarantine`].
@@ -14,7 +15,7 @@
 //! - A drain request, a lease, a confirmation of the time and a [change of a topic](topics) are always
 //!   accepted, and also decide nothing.
 //!
-//! An accepted cut that announces a checkpoint is a *checkpoint cut*. It repeats its view and the
+//! An accepted cut that announces a checkpoint is a *checkpoint cut*. It repeats its views and the
 //! quarantine, so a reader can start applying the rules there. To agree with such readers, every
 //! reader adopts that cut's quarantine, even if this loses a crash report that was appended just
 //! before the cut.
@@ -29,6 +30,7 @@
 pub(crate) mod drain;
 pub(crate) mod encoding;
 pub(crate) mod events;
+pub(crate) mod handover;
 pub(crate) mod intent;
 mod invariants;
 pub(crate) mod lease;
@@ -61,7 +63,9 @@ use crate::{
 /// What the control log has decided, as far as it has been read.
 #[derive(Clone, Debug, Default)]
 pub struct ControlLog {
-    view: Option<View>,
+    home: Option<View>,
+    /// The view that `metadata.handover` makes.
+    handed_over: Option<View>,
     last_cut: Option<(Cut, u128)>,
     checkpoint: Option<Checkpoint>,
     metadata: CheckpointMetadata,
@@ -91,17 +95,17 @@ impl ControlLog {
     /// any offset, and starts again if the offset jumps.
     pub fn accept(&mut self, offset: u64, record: &ControlRecord) -> bool {
         let mut is_accepted = false;
-        self.read(offset, record, |at, _| is_accepted = at == offset);
+        self.read(offset, record, |at, _, _| is_accepted = at == offset);
         is_accepted
     }
 
     /// Like `accept`, but passes each record that is now known to be accepted to the callback, in
-    /// order. That includes earlier records if this one names the reader's first checkpoint cut.
+    /// order and with the view after it. That includes earlier records if this one names the reader's first checkpoint cut.
     pub(crate) fn read(
         &mut self,
         offset: u64,
         record: &ControlRecord,
-        mut accepted: impl FnMut(u64, &ControlRecord),
+        mut accepted: impl FnMut(u64, &ControlRecord, Option<&View>),
     ) {
         if offset != self.next_offset {
             *self = Self::default();
@@ -110,7 +114,7 @@ impl ControlLog {
         self.next_offset = offset + 1;
         if knows_history {
             if self.apply_rules(offset, record) {
-                accepted(offset, record);
+                accepted(offset, record, self.view());
             }
             return;
         }
@@ -126,13 +130,15 @@ impl ControlLog {
         for (at, record) in std::mem::take(&mut self.undecided).into_iter().skip(place) {
             match &record {
                 ControlRecord::Cut(cut @ Cut { checkpoint: Some(checkpoint), .. })
-                    if self.view.is_none() =>
+                    if self.home.is_none() =>
                 {
-                    self.view = Some(checkpoint.view.clone());
+                    let handover = cut.metadata.handover.as_ref();
+                    self.handed_over = handover.and_then(|it| it.view(&checkpoint.view));
+                    self.home = Some(checkpoint.view.clone());
                     self.take_cut(at, cut);
-                    accepted(at, &record);
+                    accepted(at, &record, self.view());
                 }
-                _ if self.apply_rules(at, &record) => accepted(at, &record),
+                _ if self.apply_rules(at, &record) => accepted(at, &record, self.view()),
                 _ => {}
             }
         }
@@ -144,7 +150,7 @@ impl ControlLog {
             ControlRecord::View(view) => {
                 let is_accepted = self.would_accept(view);
                 if is_accepted {
-                    if let Some(ended) = &self.view {
+                    if let Some(ended) = &self.members() {
                         let open = std::mem::take(&mut self.screened_batches);
                         let is_planned =
                             self.intent.as_ref().is_some_and(|it| it.view.members == view.members);
@@ -157,9 +163,20 @@ impl ControlLog {
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
                     self.time.machines = self.time.machines.max(view.machines());
-                    (self.view, self.intent) = (Some(view.clone()), None);
+                    (self.home, self.intent) = (Some(view.clone()), None);
+                    (self.handed_over, self.metadata.handover) = (None, None);
                 }
                 is_accepted
+            }
+            ControlRecord::Handover(handover) => {
+                let view = self.home.as_ref().and_then(|home| handover.view(home));
+                let Some(view) = view.filter(|it| self.would_accept(it)) else { return false };
+                // Nobody has failed, so no input is suspected.
+                self.screened_batches = ScreenedBatches::default();
+                self.decisions = self.metadata.quarantine.decisions(&view, self.last_epoch());
+                (self.handed_over, self.intent) = (Some(view), None);
+                self.metadata.handover = Some(handover.clone());
+                true
             }
             ControlRecord::Intent(intent) => {
                 let is_accepted = self.would_accept(&intent.view);
@@ -207,9 +224,9 @@ impl ControlLog {
             ControlRecord::Cut(cut @ Cut { checkpoint: Some(checkpoint), .. })
                 if checkpoint.is_restored() =>
             {
-                let is_accepted = self.view.is_none();
+                let is_accepted = self.home.is_none();
                 if is_accepted {
-                    self.view = Some(checkpoint.view.clone());
+                    self.home = Some(checkpoint.view.clone());
                     self.take_cut(offset, cut);
                 }
                 is_accepted
@@ -231,7 +248,7 @@ impl ControlLog {
             }
             ControlRecord::CrashReport(crash_report) => {
                 let epoch = self.last_epoch();
-                self.view.is_some() && self.metadata.quarantine.accept(crash_report, epoch)
+                self.home.is_some() && self.metadata.quarantine.accept(crash_report, epoch)
             }
         }
     }
@@ -282,12 +299,33 @@ impl ControlLog {
         self.next_offset
     }
 
+    /// The newest view. After a [handover] it has only the members that own something.
     pub fn view(&self) -> Option<&View> {
-        self.view.as_ref()
+        self.handed_over.as_ref().or(self.home())
+    }
+
+    /// The newest view that no [handover] has made.
+    pub fn home(&self) -> Option<&View> {
+        self.home.as_ref()
+    }
+
+    /// The home view with the newest view's number, from which the next home view follows.
+    pub fn members(&self) -> Option<View> {
+        self.home().map(|home| View { number: self.view_number(), ..home.clone() })
+    }
+
+    /// Whether the home view has announced a checkpoint.
+    pub fn has_saved_home(&self) -> bool {
+        self.checkpoint().zip(self.home()).is_some_and(|(it, home)| it.view.number == home.number)
+    }
+
+    /// Whether a [handover] has made the newest view.
+    pub fn is_handed_over(&self) -> bool {
+        self.handed_over.is_some()
     }
 
     pub fn view_number(&self) -> ViewNumber {
-        self.view.as_ref().map_or(0, |view| view.number)
+        self.view().map_or(0, |view| view.number)
     }
 
     pub fn last_cut(&self) -> Option<&Cut> {
@@ -384,7 +422,7 @@ impl ControlLog {
 
     /// The epoch at which a [restore] began this log, or else 0. `None` until the log has a view.
     pub fn restored_epoch(&self) -> Option<Epoch> {
-        self.view.as_ref().map(|_| self.metadata.restored_epoch)
+        self.home.as_ref().map(|_| self.metadata.restored_epoch)
     }
 
     /// If the cluster was restored, a time by which all that the backup holds had happened, in milliseconds

@@ -13,7 +13,7 @@ use super::output::Output;
 use super::topics::{TopicChange, TopicLedger};
 use crate::time::{TimeConfirmation, TimeRecord};
 use crate::{
-    Cancellation, CrashReport, Drain, Intent, Lease, Quarantine, ScreenedBatch, SlowCall, Upgrade,
+    Cancellation, CrashReport, Drain, Handover, Intent, Lease, Quarantine, ScreenedBatch, SlowCall, Upgrade,
     UpgradeRefusal, View, ViewNumber,
 };
 
@@ -43,7 +43,7 @@ pub struct Cut {
     /// A hash of the application's version.
     #[serde(rename = "_8")]
     pub application: u64,
-    /// The most epochs that any transaction has taken in this view.
+    /// The most epochs that any transaction has taken since the home view began.
     #[serde(rename = "_9")]
     pub max_epochs: u32,
     /// The workers' total recent busy time, in thousandths of one worker's time.
@@ -121,6 +121,9 @@ pub struct CheckpointMetadata {
     #[serde(skip_serializing_if = "is_default")]
     pub(super) restored_time: u64,
     pub(crate) releases: Vec<lease::Release>,
+    /// The one that made the cut's view, unless that is the checkpoint's.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) handover: Option<Handover>,
     /// Only in cuts of the earlier format, which kept the number of machines here.
     #[serde(rename = "voters", skip_serializing_if = "is_default")]
     pub(super) time: TimeRecord,
@@ -142,7 +145,7 @@ impl CheckpointMetadata {
     }
 }
 
-/// A complete checkpoint: each member of `view` has stored its partitions as of `epoch`.
+/// A complete checkpoint: each member of `view`, a home view, has stored its partitions as of `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub epoch: Epoch,
@@ -168,4 +171,5 @@ pub enum ControlRecord {
     Cancellation(Cancellation),
     /// A worker's engine has hung outside any function in this view, so that worker restarts.
     Hang(ViewNumber),
+    Handover(Handover),
 }

@@ -51,17 +51,7 @@ impl RestorePoint {
 
     pub fn checkpoint(&self) -> Checkpoint {
         let Self { epoch, secret, placement, view: number, .. } = self.clone();
-        Checkpoint {
-            epoch,
-            view: View {
-                number,
-                members: Vec::new(),
-                placement,
-                secret,
-                standbys: Vec::new(),
-                follows_outage: false,
-            },
-        }
+        Checkpoint { epoch, view: View::without_standbys(number, Vec::new(), placement, secret) }
     }
 
     /// The first record of a new control log, whose input has this many shards.

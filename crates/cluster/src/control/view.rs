@@ -1,10 +1,13 @@
 //! Who the workers are, what each one owns, and where the standbys are.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use epochwright_engine::{PartitionId, Placement, Secret, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::encoding::is_default;
 
 /// Views count from 1.
 pub type ViewNumber = u64;
@@ -61,9 +64,25 @@ pub struct View {
     /// It evicts workers for a fault of their machine or network, or ones that died before any call ran. So no input is suspected.
     #[serde(default)]
     pub follows_outage: bool,
+    /// By member, the number of its machine's [team](super::placement). It is empty if there are no teams.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub teams: Vec<u16>,
+    /// The same as `standbys`, for each partition's third copy. It is empty if there are no teams.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub second_standbys: Vec<WorkerIndex>,
 }
 
 impl View {
+    pub fn without_standbys(
+        number: ViewNumber,
+        members: Vec<Member>,
+        placement: Placement,
+        secret: Secret,
+    ) -> Self {
+        let (standbys, follows_outage, teams, second_standbys) = Default::default();
+        Self { number, members, placement, secret, standbys, follows_outage, teams, second_standbys }
+    }
+
     /// The version of the application that all its members run.
     pub fn version(&self) -> u64 {
         self.members.first().map_or(0, |member| member.version)
@@ -107,8 +126,24 @@ impl View {
     /// The partitions of which this member should keep standbys.
     pub fn standbys_of(&self, member: &Member) -> impl Iterator<Item = PartitionId> + use<'_> {
         let index = self.index_of(member);
-        let pairs = (0..).zip(self.standbys.iter().zip(&self.placement.owners));
-        pairs.filter(move |(_, (it, owner))| Some(**it) == index && it != owner).map(|(id, _)| id)
+        self.partitions().filter(move |id| self.holders(*id).skip(1).any(|it| Some(it) == index))
+    }
+
+    /// The members that should have a copy of a partition: its owner, and then its standbys.
+    pub fn holders(&self, partition: PartitionId) -> impl Iterator<Item = WorkerIndex> + use<> {
+        let [owner, first, second] = [&self.placement.owners, &self.standbys, &self.second_standbys]
+            .map(|list| list.get(partition as usize).copied());
+        let second = second.filter(|it| ![owner, first].contains(&Some(*it)));
+        [owner, first.filter(|it| Some(*it) != owner), second].into_iter().flatten()
+    }
+
+    pub fn partitions(&self) -> Range<PartitionId> {
+        0..self.placement.owners.len() as PartitionId
+    }
+
+    /// Whether the same workers own the same partitions in both.
+    pub fn has_owners_of(&self, other: &Self) -> bool {
+        self.partitions().all(|id| self.owner_of(id) == other.owner_of(id))
     }
 
     pub fn index_of(&self, member: &Member) -> Option<WorkerIndex> {

@@ -84,7 +84,7 @@ impl Gathering {
 impl Coordinator {
     /// The most urgent change, if any.
     pub(super) fn wanted_change(&mut self, now: Duration) -> Option<Change> {
-        let health = self.heartbeats.health(self.log.view());
+        let health = self.heartbeats.health(self.members.as_ref(), self.log.view());
         // This coordinator is behind. Only a member can show that, since others may follow another log.
         if health.heard.iter().any(|member| member.condition.view > health.number) {
             return None;
@@ -103,7 +103,7 @@ impl Coordinator {
         }
         let (ready, others): (Vec<_>, Vec<_>) =
             ready.into_iter().partition(|spare| spare.version == health.version);
-        self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &health));
+        health.view.into_iter().for_each(|view| self.balance.examine(now, view, &health));
         let kept = self.keep_for_room(&health, &mut faults);
         self.irreplaceable = named(&kept);
         self.evidence =
@@ -251,8 +251,13 @@ impl Coordinator {
         // A coordinator on the larger side of a network partition acts first.
         let delay = if alive > members.len() {
             TUNING.views.proposal_timeout
-        } else {
+        } else if faults.iter().any(|(faulty, _)| health.is_in_steps(faulty)) {
             TUNING.views.eviction_delay
+        } else if alive < evicted.len() {
+            // Only checkpoints wait for a member that owns nothing, and a new home view ends every handover.
+            TUNING.detection.overdue
+        } else {
+            TUNING.detection.blocking
         };
         (!members.is_empty()).then_some(Change {
             members,
@@ -346,7 +351,7 @@ impl Coordinator {
     fn rebalance(&self, health: &ClusterHealth<'_>) -> Option<Change> {
         // A move discards the checkpoint in flight, and load may be uneven again before the next is stored.
         let awaits_first_checkpoint =
-            self.log.checkpoint().is_none_or(|it| it.view.number < health.number)
+            !self.log.has_saved_home()
                 && health.heard.iter().any(|it| it.condition.checkpoint.is_some());
         let imbalance =
             self.balance.imbalance.filter(|_| self.is_settled() && !awaits_first_checkpoint)?;

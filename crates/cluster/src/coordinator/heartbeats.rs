@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochwright_engine::PartitionId;
+use epochwright_engine::{PartitionId, WorkerIndex};
 
 use crate::tuning::TUNING;
 use crate::{Activity, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber};
@@ -133,7 +133,8 @@ impl HeartbeatTable {
         self.entries.values().filter(is_present).map(|entry| &entry.heartbeat)
     }
 
-    pub(super) fn health<'a>(&'a self, view: Option<&'a View>) -> ClusterHealth<'a> {
+    /// `view` has all [members](crate::ControlLog::members), and `newest` those that own something.
+    pub(super) fn health<'a>(&'a self, view: Option<&'a View>, newest: Option<&'a View>) -> ClusterHealth<'a> {
         let number = view.map_or(0, |view| view.number);
         let members = view.map_or(&[][..], |view| &view.members);
         let (heard, mut spares): (Vec<_>, Vec<_>) =
@@ -153,7 +154,7 @@ impl HeartbeatTable {
             reports.entry(report.incarnation).or_default().push((&prober.member, report));
         }
         let version = view.map_or(0, View::version);
-        ClusterHealth { heartbeats: self, view, number, version, members, heard, spares, reports }
+        ClusterHealth { heartbeats: self, view, newest, number, version, members, heard, spares, reports }
     }
 }
 
@@ -161,6 +162,7 @@ impl HeartbeatTable {
 pub(super) struct ClusterHealth<'a> {
     heartbeats: &'a HeartbeatTable,
     pub(super) view: Option<&'a View>,
+    pub(super) newest: Option<&'a View>,
     pub(super) number: ViewNumber,
     pub(super) version: u64,
     pub(super) members: &'a [Member],
@@ -179,6 +181,22 @@ impl<'a> ClusterHealth<'a> {
 
     pub(super) fn member(&self, incarnation: u64) -> Option<&'a Member> {
         self.members.iter().find(|member| member.incarnation == incarnation)
+    }
+
+    /// Whether every partition's owner is the member that stores it.
+    pub(super) fn is_at_home(&self) -> bool {
+        self.view.zip(self.newest).is_none_or(|(home, newest)| home.has_owners_of(newest))
+    }
+
+    /// Whether steps wait for this member.
+    pub(super) fn is_in_steps(&self, member: &Member) -> bool {
+        self.newest.is_some_and(|it| it.members.contains(member))
+    }
+
+    /// The place among all members of the one that has this index in steps.
+    pub(super) fn place_of(&self, index: WorkerIndex) -> Option<usize> {
+        let member = self.newest?.members.get(usize::from(index))?;
+        self.members.iter().position(|it| it == member)
     }
 
     /// The members on the same machine, with this one.

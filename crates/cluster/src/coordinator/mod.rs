@@ -27,9 +27,11 @@
 mod balance;
 mod change;
 mod detector;
+mod echoes;
 mod heartbeats;
 mod lateness;
 mod moves;
+mod owners;
 mod probation;
 mod proposal;
 mod relief;
@@ -48,6 +50,7 @@ use self::detector::Detector;
 pub use self::detector::{Cause, Fault};
 use self::heartbeats::HeartbeatTable;
 use self::moves::Moves;
+use self::owners::Owners;
 use self::probation::{Departure, Probation};
 pub use self::proposal::{Proposal, Reason};
 use self::relief::Relief;
@@ -75,6 +78,8 @@ pub struct Coordinator {
     settings: Settings,
     clock: AwakeClock,
     log: ControlLog,
+    /// The log's [members](ControlLog::members).
+    members: Option<View>,
     /// The part of the control log that must be read before acting.
     unread: Option<Range<u64>>,
     /// When the last view or cut was accepted.
@@ -92,6 +97,7 @@ pub struct Coordinator {
     heartbeats: HeartbeatTable,
     detector: Detector,
     relief: Relief,
+    owners: Owners,
     /// The faulty members that stay, since the others could not hold the state.
     irreplaceable: Vec<(String, Fault)>,
     /// What showed the faults that were found last.
@@ -115,6 +121,7 @@ impl Coordinator {
             settings,
             clock,
             log: ControlLog::default(),
+            members: None,
             unread: None,
             progressed: Duration::ZERO,
             views_since_cut: 0,
@@ -126,6 +133,7 @@ impl Coordinator {
             heartbeats: HeartbeatTable::default(),
             detector: Detector::default(),
             relief: Relief::default(),
+            owners: Owners::default(),
             irreplaceable: Vec::new(),
             evidence: Vec::new(),
             probation: Probation::default(),
@@ -139,7 +147,7 @@ impl Coordinator {
 
     /// Starts on the control log, or starts over after a trim. Records follow from `bounds.start`.
     pub fn open(&mut self, bounds: Range<u64>) {
-        self.log = ControlLog::default();
+        (self.log, self.members) = Default::default();
         self.moves.has_gap = true;
         self.unread = Some(bounds);
     }
@@ -151,10 +159,14 @@ impl Coordinator {
             unread.start = offset + 1;
         }
         self.detector.waits.record(now, offset);
-        let is_member = |it| self.log.view().is_some_and(|view| view.members.contains(it));
+        let is_member = |it| self.log.home().is_some_and(|view| view.members.contains(it));
         let is_takeover =
             matches!(record, ControlRecord::View(view) if !view.members.iter().any(is_member));
-        if !self.log.accept(offset, record) {
+        let is_accepted = self.log.accept(offset, record);
+        if self.members.as_ref().map_or(0, |it| it.number) != self.log.view_number() {
+            self.members = self.log.members();
+        }
+        if !is_accepted {
             return;
         }
         match record {
@@ -172,7 +184,7 @@ impl Coordinator {
             }
             ControlRecord::Upgrade(upgrade) if is_live => return self.read_request(now, *upgrade),
             ControlRecord::Upgrade(_) => return,
-            ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.log.view()),
+            ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.members.as_ref()),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();
                 self.views_since_cut += 1;
@@ -184,10 +196,17 @@ impl Coordinator {
                 self.balance.view_changed(view, |worker| self.probation.is_in_reserve(worker));
                 self.relief.view_changed(|worker| self.probation.is_resting(worker));
                 self.detector.view_changed(now, view);
+                self.owners.view_changed(now);
+            }
+            ControlRecord::Handover(_) => {
+                self.moves = Moves::default();
+                self.views_since_cut += 1;
+                self.probation.handed_over(now);
+                self.owners.view_changed(now);
             }
             ControlRecord::Cut(cut) => {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
-                    self.last_running = self.log.view().cloned();
+                    self.last_running.clone_from(&self.members);
                 }
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.has_seen_live_cut |= is_live;
@@ -233,8 +252,9 @@ impl Coordinator {
         &self.irreplaceable
     }
 
+    /// The home view.
     pub fn view(&self) -> Option<&View> {
-        self.log.view()
+        self.log.home()
     }
 
     pub fn poll(&mut self, now: Duration) -> Option<Proposal> {
@@ -253,10 +273,14 @@ impl Coordinator {
                 (change, due)
             });
         }
+        if let Some(handover) = self.handover(now) {
+            return Some(handover);
+        }
         let Some((change, due)) = self.pending.as_mut().filter(|(_, due)| *due <= now) else {
             return self.test_log(now);
         };
-        let plan = || match (&change.reason, self.log.view()) {
+        let health = self.heartbeats.health(self.members.as_ref(), self.log.view());
+        let plan = || match (&change.reason, self.members.as_ref()) {
             (Reason::Bootstrap, view) | (_, view @ None) => next_view(
                 view,
                 change.members.clone(),
@@ -271,26 +295,26 @@ impl Coordinator {
             }
             (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
             (Reason::Eviction(_) | Reason::Relief(_) | Reason::Recall, Some(view)) => {
-                self.balance.swap(view, change.members.clone(), &self.heartbeats.health(Some(view)))
+                self.balance.swap(view, change.members.clone(), &health)
             }
             (_, Some(view)) => {
-                self.balance.plan(view, change.members.clone(), &self.heartbeats.health(Some(view)))
+                self.balance.plan(view, change.members.clone(), &health)
             }
         };
-        let record = if matches!(
-            change.reason,
-            Reason::Upgrade | Reason::Resize | Reason::Relief(_) | Reason::Imbalance(_)
-        ) {
+        let record = if change.reason.is_planned() {
+            // Workers prepare for it as the owners of what they store.
+            if !health.is_at_home() {
+                return None;
+            }
             self.moves.next_record(
                 now,
-                &self.heartbeats.health(self.log.view()),
+                &health,
                 &change.members,
                 matches!(change.reason, Reason::Relief(_)),
                 plan,
             )?
         } else {
             *due = now + TUNING.views.proposal_timeout;
-            let health = self.heartbeats.health(self.log.view());
             let follows_outage = change.is_for_outage(&health, &self.probation);
             ControlRecord::View(View { follows_outage, ..plan() })
         };
@@ -299,10 +323,20 @@ impl Coordinator {
         Some(Proposal { record, reason: change.reason.clone(), evidence })
     }
 
+    fn handover(&mut self, now: Duration) -> Option<Proposal> {
+        let wanted = self.pending.as_ref().map(|(change, _)| &change.reason);
+        let has_plan = wanted.is_some_and(Reason::is_planned) || self.moves.is_under_way(now);
+        // An owner that is only silent may well come back, and then should not have been evicted.
+        let is_open = wanted.is_none_or(|it| it.is_planned() || it.evicts_only_the_living());
+        let may_propose = is_open && self.is_caught_up();
+        let health = self.heartbeats.health(self.members.as_ref(), self.log.view());
+        self.owners.examine(now, &health, &self.log, has_plan, may_propose)
+    }
+
     fn test_log(&mut self, now: Duration) -> Option<Proposal> {
         let is_due =
             std::mem::take(&mut self.detector.waits.doubts_log) && now >= self.next_log_test;
-        let record = ControlRecord::View(self.log.view().filter(|_| is_due)?.clone());
+        let record = ControlRecord::View(self.members.as_ref().filter(|_| is_due)?.clone());
         self.next_log_test = now + TUNING.detection.standstill;
         Some(Proposal { record, reason: Reason::LogTest, evidence: Vec::new() })
     }

@@ -130,6 +130,10 @@ impl Moves {
         stuck.iter().filter(|_| others_wait).map(|member| member.incarnation).collect()
     }
 
+    pub(super) fn is_under_way(&self, now: Duration) -> bool {
+        self.seen(now).is_some()
+    }
+
     fn seen(&self, now: Duration) -> Option<&SeenIntent> {
         self.current.as_ref().filter(|seen| now - seen.last_read < TUNING.views.intent_ttl)
     }
@@ -216,6 +220,11 @@ impl SeenIntent {
             let is_lost = late.contains(&(*standby, member)) && is_stuck(member) && !holds_it;
             if is_lost || owner != planned.placement.owners[id as usize] {
                 *standby = farthest(&planned.members, owner, &takers, id);
+            }
+        }
+        for (id, second) in view.second_standbys.iter_mut().enumerate() {
+            if !takers.contains(second) || view.placement.owners[id] != planned.placement.owners[id] {
+                *second = view.placement.owners[id];
             }
         }
         (view != *planned).then_some(Intent { view, ready: false })

@@ -133,6 +133,11 @@ impl Probation {
         }
     }
 
+    pub(super) fn handed_over(&mut self, now: Duration) {
+        self.settles_at = now + TUNING.detection.standstill;
+        self.records.values_mut().for_each(|record| record.has_passed = false);
+    }
+
     /// Makes these spares begin again, with the longest wait.
     pub(super) fn put_off(&mut self, spares: &[u64]) {
         for spare in spares {

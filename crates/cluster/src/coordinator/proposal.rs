@@ -23,6 +23,23 @@ pub enum Reason {
     /// These members are slow, and hand their work to the others.
     Relief(Vec<String>),
     Imbalance(Imbalance),
+    /// These owners, or machines, are late, and others have copies of their partitions.
+    Lateness(Vec<String>),
+    /// The owners have too much to do.
+    Load,
+    /// Every member should own what it stores, for this reason.
+    Home(&'static str),
+}
+
+impl Reason {
+    /// Whether its view is prepared by an intent.
+    pub(super) fn is_planned(&self) -> bool {
+        matches!(self, Self::Upgrade | Self::Resize | Self::Relief(_) | Self::Imbalance(_))
+    }
+
+    pub(super) fn evicts_only_the_living(&self) -> bool {
+        matches!(self, Self::Eviction(faults) if faults.iter().all(|it| it.1 != Fault::Dead))
+    }
 }
 
 impl fmt::Display for Reason {
@@ -43,6 +60,9 @@ impl fmt::Display for Reason {
             }
             Self::Resize => f.write_str("workers are joining or leaving"),
             Self::Relief(names) => write!(f, "relieving slow workers: {}", names.join(" ")),
+            Self::Lateness(names) => write!(f, "steps wait for {}", names.join(" ")),
+            Self::Load => f.write_str("the load needs more owners"),
+            Self::Home(why) => write!(f, "every member owns its share again, since {why}"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
             Self::Imbalance(Imbalance::Counts) => {
                 f.write_str("equal partition counts would balance the load again")
@@ -75,6 +95,7 @@ impl fmt::Display for Proposal {
             ControlRecord::Intent(it) if it.ready => write!(f, "to enter view {}", it.view.number)?,
             ControlRecord::Intent(it) => write!(f, "to prepare view {}", it.view.number)?,
             ControlRecord::View(view) => write!(f, "view {}", view.number)?,
+            ControlRecord::Handover(it) => write!(f, "a handover to view {}", it.number)?,
             _ => {}
         }
         write!(f, ": {}", self.reason)

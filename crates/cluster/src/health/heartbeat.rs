@@ -17,6 +17,7 @@ pub enum Activity {
     /// help.
     OutOfMemory,
     Replaying,
+    /// It runs epochs, or stands by since a handover has left it no partition.
     Running,
     /// It cannot go on in this view, for example because frames were lost, and needs a new one.
     NeedsView,
@@ -69,6 +70,10 @@ pub struct Condition {
     pub misses_checkpoint: bool,
     /// It is running, and some member has told it that it reaches neither the log nor a coordinator.
     pub is_anyone_cut_off: bool,
+    /// It should own the partitions that it stores, to repair them or to hold input back for them.
+    pub needs_its_share: bool,
+    /// Its wall clock does not bear out the cluster's time, so it has something to say in the vote on that.
+    pub doubts_time: bool,
     pub wait: Wait,
     /// The last hop whose frames it has sent in this view.
     pub sent: Option<Position>,

@@ -475,7 +475,7 @@ mod tests {
 
     fn view(number: ViewNumber, follows_outage: bool) -> View {
         let (placement, secret) = (Placement::even(1, 1), Secret::PUBLIC);
-        View { number, members: vec![], placement, secret, standbys: vec![], follows_outage }
+        View { follows_outage, ..View::without_standbys(number, vec![], placement, secret) }
     }
 
     #[test]

@@ -20,7 +20,7 @@ mod record;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_engine::WorkerIndex;
@@ -66,12 +66,13 @@ pub(crate) struct Verdict {
     pub(crate) record: TimeRecord,
 }
 
-/// Applies the rule to one epoch of a view with these members.
+/// Applies the rule to one epoch of a view with these members. Those that own nothing have no reading, and
+/// count as machines all the same. So a few owners carry the time on, and their clocks cannot move it.
 pub(crate) fn decide(previous: Previous, members: &[Member], readings: &[Reading]) -> Verdict {
     let Previous { time: last, record: before, confirmation } = previous;
     let walls = by_machine(members, readings, |it| Some(it.wall));
     let carriers = by_machine(members, readings, |it| it.carried);
-    let present = walls.len() as u16;
+    let present = BTreeSet::from_iter(members.iter().map(Member::machine)).len() as u16;
     let machines = before.machines.max(present);
     let (clocks, carried) = (agreed(&walls, walls.len()), agreed(&carriers, carriers.len()));
 
@@ -140,7 +141,7 @@ fn median(mut times: Vec<u64>) -> Option<u64> {
     times.get(times.len().checked_sub(1)? / 2).copied()
 }
 
-fn is_close(one: u64, other: u64) -> bool {
+pub(crate) fn is_close(one: u64, other: u64) -> bool {
     one.abs_diff(other) <= TOLERANCE
 }
 

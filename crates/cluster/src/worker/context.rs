@@ -1,5 +1,5 @@
-//! What every role of a worker works with: who and when it is, the control log, the engine, and the
-//! effects that it has asked for.
+//! What every role of a worker works with: who and when it is, the control log, the engine, its
+//! part of the checkpoint in flight, and the effects that it has asked for.
 //!
 //! All other state belongs to one role. A function that needs another role's state takes it as an argument.
 
@@ -9,6 +9,7 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch, SchemaHistory};
 
 use super::checkpoint::history::History;
+use super::checkpoint::keeper::Keeper;
 use super::{Effect, Now, Settings};
 use crate::{Cut, Member};
 
@@ -32,6 +33,7 @@ pub(super) struct Context {
     pub(super) now: Now,
     pub(super) history: History,
     pub(super) engine: Engine,
+    pub(super) keeper: Keeper,
     pub(super) effects: VecDeque<Effect>,
 }
 
@@ -45,6 +47,7 @@ impl Context {
             now: Now::default(),
             history: History::default(),
             engine,
+            keeper: Keeper::default(),
             effects,
         }
     }

@@ -11,18 +11,23 @@
 //! If a message is lost, the slow reader delivers the record a little later. If a later message
 //! reveals the gap, or the hub falls silent, the worker switches to a fast reader.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use epochwright_engine::WorkerIndex;
 
+use super::checkpoint::keeper::KeeperReport;
 use super::peer_message::{Payload, PeerMessage};
 use super::{Context, Effect};
-use crate::{Member, Routes, View};
+use crate::{Member, Routes};
 
 #[derive(Default)]
 pub(super) struct ControlRelay {
     /// This hub's spokes, by index and incarnation, while it keeps links to them.
     spokes: Vec<(WorkerIndex, u64)>,
-    /// This worker's hub in the newest view. `None` if it is itself a hub, or not a member.
+    /// The next peer on the way to worker 0, unless this is worker 0.
+    toward_first: Option<(WorkerIndex, u64)>,
+    /// This worker's hub in the home view. `None` if it is itself a hub, or not a member.
     hub: Option<Member>,
     /// A slow reader lags behind the hub, so a trim that overtakes it may have removed nothing
     /// unread.
@@ -30,14 +35,36 @@ pub(super) struct ControlRelay {
 }
 
 impl ControlRelay {
-    /// Relays to its spokes in `view`, whose links have just been requested.
-    pub(super) fn serve(&mut self, view: &View, me: WorkerIndex) {
-        let with_incarnation = |&it| (it, view.members[usize::from(it)].incarnation);
-        self.spokes = Routes::of(view, me).spokes().iter().map(with_incarnation).collect();
+    /// Links this member to its neighbours in the newest view and in the home view, and relays to its spokes. So no
+    /// handover has to wait for a new connection, and the members that own nothing keep their hubs.
+    pub(super) fn serve(&mut self, cx: &mut Context) {
+        let (me, home, everyone) = (&cx.identity.member, cx.history.home(), cx.history.everyone());
+        let place = |at: WorkerIndex| {
+            let member = &home.members[usize::from(at)];
+            let place = everyone.iter().position(|it| *it == member).expect("it is a member");
+            (place as WorkerIndex, member.incarnation)
+        };
+        let routes = Routes::of(home, home.index_of(me).expect("only a member has links"));
+        self.spokes = routes.spokes().iter().copied().map(place).collect();
+        self.toward_first = home.index_of(everyone[0]).and_then(|it| routes.toward(it)).map(place);
+        let in_steps = cx.history.view().and_then(|it| Some(Routes::of(it, it.index_of(me)?)));
+        let mut peers = BTreeSet::from_iter(in_steps.iter().flat_map(Routes::neighbours));
+        peers.extend(routes.neighbours().into_iter().map(|it| place(it).0));
+        let peers = peers.into_iter().map(|it| (it, everyone[usize::from(it)].clone()));
+        cx.effects.push_back(Effect::Link(peers.collect()));
     }
 
     pub(super) fn serve_nobody(&mut self) {
-        self.spokes.clear();
+        (self.spokes, self.toward_first) = Default::default();
+    }
+
+    /// Takes the report of a member that owns nothing one hop closer to worker 0.
+    pub(super) fn report(&self, cx: &mut Context, from: WorkerIndex, report: KeeperReport) {
+        let Some((to, incarnation)) = self.toward_first else {
+            return cx.keeper.hear(from, report, cx.now.elapsed);
+        };
+        let payload = Payload::Kept { view: cx.history.view_number(), from, report };
+        cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
     }
 
     pub(super) fn pass_on(&self, cx: &mut Context, offset: u64, bytes: &Bytes) {
@@ -62,7 +89,7 @@ impl ControlRelay {
 
     /// A worker with a new hub, or none, reads for itself until it hears from one.
     pub(super) fn view_changed(&mut self, cx: &mut Context) {
-        let hub = cx.history.view().and_then(|view| {
+        let hub = cx.history.log().home().and_then(|view| {
             let me = view.index_of(&cx.identity.member)?;
             let hub = Routes::of(view, me).hub();
             (hub != me).then(|| view.members[usize::from(hub)].clone())

@@ -102,11 +102,20 @@ pub enum Effect {
         view: ViewNumber,
         checkpoint: Checkpoint,
     },
-    /// Prepare to save, and to compact, this worker's snapshots in `view`.
+    /// Prepare to save, and to compact, this worker's snapshots in `view`, a home view.
     OpenSnapshots {
         view: View,
         me: WorkerIndex,
         from: Option<Checkpoint>,
+    },
+    /// Cancel all that `OpenSnapshots` began.
+    CloseSnapshots,
+    /// In this view, which a handover has made, look for these partitions' replies and large values in this
+    /// checkpoint. It comes again with each announcement.
+    ReadSnapshots {
+        view: ViewNumber,
+        newest: Checkpoint,
+        partitions: Vec<PartitionId>,
     },
     Save(Snapshot),
     /// Add these changes of accepted epochs to this view's snapshots, before its first `Save`.
@@ -135,7 +144,7 @@ pub enum Effect {
         wanted: Absent,
         with_neighbours: bool,
     },
-    /// Cancel the readers of shards and attachments, and all that `OpenSnapshots` began.
+    /// Cancel the readers of shards and attachments. Lookups and fetches need no answer any more.
     LeaveView,
 
     /// Delete everything before the trim point. If that fails, the next trim makes up for it.

@@ -9,6 +9,9 @@
 //!    lacks from the newest checkpoint, and gets any writes that it lacks from the log (`recovery`).
 //! 3. *Running*: the members run new epochs, and worker 0 appends their cuts.
 //!
+//! A [handover](crate::Handover) makes a view too. A member that it leaves without partitions *stands by*: it is in
+//! no step, but follows its standbys, and stores what the home view gave it (`checkpoint::keeper`).
+//!
 //! The next view may arrive in any phase, and starts again from the first. In every phase, and as a spare,
 //! the worker keeps its standbys up to date. The invariants are:
 //!
@@ -61,6 +64,7 @@ pub use peer_message::PeerMessage;
 use crate::overload::EpochSizer;
 use crate::tuning::TUNING;
 use crate::{Activity, Condition, Hop, ProgressCounter, View, ViewNumber, Wait};
+use checkpoint::keeper::Keeper;
 use checkpoint::store_watch::StoreWatch;
 use context::{Context, Wake};
 use control_relay::ControlRelay;
@@ -113,6 +117,8 @@ enum Phase {
     Joining(Duration),
     Recovering(Box<Recovery>),
     Running(Box<Running>),
+    /// A member of the home view that owns nothing.
+    StandingBy,
     Halted(Halt),
 }
 
@@ -206,7 +212,7 @@ impl Worker {
             Phase::Recovering(_) if self.replicas.is_out_of_memory() => Activity::OutOfMemory,
             Phase::Recovering(_) if self.replicas.lacking() == 0 => Activity::Replaying,
             Phase::Joining(_) | Phase::Recovering(_) => Activity::Loading,
-            Phase::Running(_) => Activity::Running,
+            Phase::Running(_) | Phase::StandingBy => Activity::Running,
             Phase::NeedsView | Phase::Halted(_) => Activity::NeedsView,
         };
         let caught_up = !matches!(self.phase, Phase::CatchingUp { .. });
@@ -216,6 +222,8 @@ impl Worker {
             Phase::Running(it) => (Some(&it.membership), it.checkpoint_part()),
             _ => (None, None),
         };
+        let is_handed_over = self.context.history.log().is_handed_over();
+        let checkpoint = if is_handed_over { self.context.keeper.part() } else { checkpoint };
         Condition {
             view,
             activity,
@@ -230,13 +238,33 @@ impl Worker {
             memory_bytes: self.context.settings.memory_bytes as u64,
             misses_checkpoint: activity == Activity::Running
                 && self.store.knows_of_loss(&self.context),
-            is_anyone_cut_off: activity == Activity::Running && self.carryover.is_anyone_cut_off,
+            is_anyone_cut_off: matches!(self.phase, Phase::Running(_)) && self.carryover.is_anyone_cut_off,
+            needs_its_share: self.needs_its_share(),
+            doubts_time: self.steps.clock.doubts_time(self.context.now),
             wait: self.wait().unwrap_or_default(),
             sent: membership.and_then(Membership::sent),
             read: caught_up.then(|| self.context.history.next_offset()),
             checkpoint,
-            is_input_stopped: !matches!(&self.phase, Phase::Running(it) if !it.admission.is_stopped),
+            is_input_stopped: match &self.phase {
+                Phase::Running(it) => it.admission.is_stopped,
+                phase => !matches!(phase, Phase::StandingBy),
+            },
         }
+    }
+
+    /// Whether it has trouble with the store that it can deal with only as the owner of what it stores.
+    fn needs_its_share(&self) -> bool {
+        let cx = &self.context;
+        let is_stuck = match &self.phase {
+            Phase::Running(running) => running.is_repairing(cx),
+            Phase::StandingBy => cx.keeper.is_compaction_behind || self.carryover.is_store_short,
+            _ => return false,
+        };
+        is_stuck
+            || self.store.has_failed(cx)
+            || self.store.has_damage()
+            || self.store.wants_checkpoint()
+            || self.replicas.is_keeper_unfed(cx)
     }
 
     /// The epoch of the last checkpoint whose announcement it has read, or 0.
@@ -403,7 +431,7 @@ impl Worker {
                 assert!(self.entered < cx.history.view_number(), "a view is entered twice");
                 self.entered = cx.history.view_number();
                 let recovery = Recovery::begin(cx, &mut self.replicas, since)?;
-                self.relay.serve(&recovery.membership.view, recovery.membership.me);
+                self.relay.serve(cx);
                 Ok((Phase::Recovering(Box::new(recovery)), Some(cx.now.elapsed)))
             }
             Phase::Recovering(mut recovery) => {
@@ -431,9 +459,19 @@ impl Worker {
                 let wake = running.advance(cx, &mut parts)?;
                 if running.has_given_up() {
                     cx.effects.push_back(Effect::LeaveView);
+                    Keeper::close(cx);
                     return Ok((Phase::NeedsView, None));
                 }
                 Ok((Phase::Running(running), wake))
+            }
+            Phase::StandingBy => {
+                let (report, wake) = Keeper::report(cx, self.replicas.loads_from());
+                if let Some((report, me)) = report.zip(cx.history.home().index_of(&cx.identity.member)) {
+                    self.relay.report(cx, me, report);
+                }
+                let audit = self.store.advance(cx);
+                let dropping = self.memory_guard.drop_values(cx, false);
+                Ok((phase, [wake, audit, dropping].into_iter().flatten().min()))
             }
             idle => Ok((idle, None)),
         }

@@ -14,6 +14,8 @@ pub enum Observation {
     LateRecord,
     /// The newest view, whether or not this worker is in it.
     View(View),
+    /// The [members](crate::ControlLog::members) as of the view that is observed next.
+    Members(View),
     /// The epoch that is about to begin has taken a record of the input log.
     Taken {
         gateway: GatewayId,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use super::checkpoint::keeper::KeeperReport;
 use crate::{InputRecord, Output, ViewNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub(super) enum Payload {
     Control { offset: u64, bytes: Bytes },
     /// From members to worker 0, by way of hubs: what the cuts need.
     Logged { view: ViewNumber, inputs: Vec<Logged>, outputs: Vec<Recorded> },
+    /// From a member that owns nothing, by its place in the home view, to worker 0.
+    Kept { view: ViewNumber, from: WorkerIndex, report: KeeperReport },
 }
 
 /// What one shard gave one epoch.

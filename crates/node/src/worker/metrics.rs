@@ -254,6 +254,7 @@ impl Metrics {
                 m.step_straggler_seconds.clear();
             }
             Observation::Taken { .. }
+            | Observation::Members(_)
             | Observation::Began { .. }
             | Observation::Step { .. }
             | Observation::Calls(_) => {}

@@ -96,7 +96,7 @@ impl StatusRecorder {
             ..
         } = &mut *self.state.lock();
         match observation {
-            Observation::View(view) => {
+            Observation::Members(view) => {
                 newest.clone_from(&view.members);
                 worker_stats
                     .straggler_steps

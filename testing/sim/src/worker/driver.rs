@@ -252,16 +252,18 @@ impl Driver {
             }
             Effect::LeaveView => {
                 self.shard_readers.renew();
-                self.store_tasks.close();
+                self.store_tasks.leave_view();
             }
+            Effect::CloseSnapshots => self.store_tasks.close(),
+            Effect::ReadSnapshots { view, newest, partitions } => self.store_tasks.read(host, view, newest, partitions),
             Effect::TrimLogs { control, shards } => host.trim_logs(control, shards),
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
             Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),
             Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),
             Effect::ExpectShards(_) | Effect::Discard(_) => {}
-            Effect::Observe(Observation::View(view)) => {
-                self.application.enter(view.number);
+            Effect::Observe(Observation::View(view)) => self.application.enter(view.number),
+            Effect::Observe(Observation::Members(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }
             Effect::Observe(Observation::Began { epoch, at }) => {

@@ -9,7 +9,7 @@ use epochwright_engine::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX,
 use epochwright_engine::{
     Absent, Changes, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex,
 };
-use epochwright_snapshot::{Check, Error, LoadProgress, Snapshots, Writer};
+use epochwright_snapshot::{Check, Error, LoadProgress, Reader, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -31,8 +31,10 @@ pub(super) struct StoreTasks {
     snapshots: Snapshots,
     loads: Rc<Scope>,
     audit: Rc<Scope>,
-    /// All that belongs to the present view.
+    /// All that belongs to the home view, and to the newest.
     writing: Rc<Scope>,
+    reading: Rc<Scope>,
+    reader: Option<Reader>,
     saves: Option<mpsc::UnboundedSender<Save>>,
     lookups: Option<mpsc::UnboundedSender<Vec<ReplyLookup>>>,
     fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
@@ -46,6 +48,8 @@ impl StoreTasks {
             loads: Scope::inside(&process.scope),
             audit: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
+            reading: Scope::inside(&process.scope),
+            reader: None,
             saves: None,
             lookups: None,
             fetches: None,
@@ -75,10 +79,11 @@ impl StoreTasks {
             let loss = persist(&host, async || snapshots.find_loss(&checkpoint).await).await;
             let mut loss = loss.expect("damage is reported as a loss");
             let world = &host.world;
-            if loss.is_some() && world.log.borrow().control.view_number() == view {
+            let is_over = world.log.borrow().control.home().is_none_or(|it| it.number != view);
+            if loss.is_some() && !is_over {
                 world.fail(format!("checkpoint {} fails its audit: {loss:?}", checkpoint.epoch));
             }
-            if world.log.borrow().control.view_number() != view {
+            if is_over {
                 world.count("audits that outlasted their view");
             }
             // A false alarm has stacks saved again, and later loads show whether they are right.
@@ -203,18 +208,14 @@ impl StoreTasks {
         from: Option<Checkpoint>,
     ) {
         let (saves, mut queue) = mpsc::unbounded();
-        let (lookups, asked) = mpsc::unbounded();
-        let (fetches, wanted) = mpsc::unbounded();
-        (self.saves, self.lookups, self.fetches) = (Some(saves), Some(lookups), Some(fetches));
+        let answer = self.answer(view.number);
+        self.saves = Some(saves);
         let (snapshots, scope) = (self.snapshots.clone(), Rc::clone(&self.writing));
         host.spawn(&self.writing, async move |host| {
             let saving = async {
                 let resume = async || snapshots.resume(&view, me, from.as_ref()).await;
                 let writer = persist(&host, resume).await?;
-                let (inner, reader) = (Rc::clone(&scope), writer.clone());
-                host.spawn(&scope, |host| look_up_replies(host, inner, view.number, reader, asked));
-                let (inner, reader) = (Rc::clone(&scope), writer.clone());
-                host.spawn(&scope, |host| fetch(host, inner, view.number, reader, wanted));
+                answer(&host, writer.reader());
                 let mut is_shared = false;
                 while let Some(save) = queue.next().await {
                     let snapshot = match save {
@@ -253,6 +254,27 @@ impl StoreTasks {
         });
     }
 
+    /// Queues all further lookups and fetches, until the result is called with their reader.
+    fn answer(&mut self, view: ViewNumber) -> impl FnOnce(&Host, Reader) + use<> {
+        let ((lookups, asked), (fetches, wanted)) = (mpsc::unbounded(), mpsc::unbounded());
+        (self.lookups, self.fetches) = (Some(lookups), Some(fetches));
+        let scope = Rc::clone(&self.reading);
+        move |host, reader| {
+            let (inner, own) = (Rc::clone(&scope), reader.clone());
+            host.spawn(&scope, |host| look_up_replies(host, inner, view, own, asked));
+            let inner = Rc::clone(&scope);
+            host.spawn(&scope, |host| fetch(host, inner, view, reader, wanted));
+        }
+    }
+
+    pub(super) fn read(&mut self, host: &Host, view: ViewNumber, newest: Checkpoint, partitions: Vec<PartitionId>) {
+        if let Some(reader) = &self.reader {
+            return reader.follow(newest);
+        }
+        let reader = self.snapshots.reader(newest, partitions);
+        self.answer(view)(host, self.reader.insert(reader).clone());
+    }
+
     pub(super) fn save(&self, save: Save) {
         self.saves.as_ref().expect("snapshots were opened").unbounded_send(save).ok();
     }
@@ -263,7 +285,12 @@ impl StoreTasks {
 
     pub(super) fn close(&mut self) {
         self.writing.renew();
-        (self.saves, self.lookups, self.fetches) = (None, None, None);
+        self.saves = None;
+    }
+
+    pub(super) fn leave_view(&mut self) {
+        self.reading.renew();
+        (self.reader, self.lookups, self.fetches) = (None, None, None);
     }
 
     pub(super) fn trim(&self, host: &Host, trim_point: TrimPoint) {
@@ -304,14 +331,14 @@ async fn look_up_replies(
     host: Host,
     scope: Rc<Scope>,
     view: ViewNumber,
-    writer: Writer,
+    reader: Reader,
     mut asked: mpsc::UnboundedReceiver<Vec<ReplyLookup>>,
 ) {
     while let Some(lookups) = asked.next().await {
-        let writer = writer.clone();
+        let reader = reader.clone();
         host.spawn(&scope, async move |host| {
             let found =
-                persist(&host, async || writer.look_up_replies(lookups.clone()).await).await;
+                persist(&host, async || reader.look_up_replies(&lookups).await).await;
             let told = found.map(|answers| {
                 if answers.iter().any(|answer| answer.reply.is_some()) {
                     host.world.count("old replies found in the store");
@@ -327,11 +354,11 @@ async fn fetch(
     host: Host,
     scope: Rc<Scope>,
     view: ViewNumber,
-    writer: Writer,
+    reader: Reader,
     mut asked: mpsc::UnboundedReceiver<(Absent, bool)>,
 ) {
     while let Some((wanted, with_neighbours)) = asked.next().await {
-        let writer = writer.clone();
+        let reader = reader.clone();
         host.spawn(&scope, async move |host| {
             host.world.count("fetches");
             // Long enough for the value to be overwritten, before it is read or after.
@@ -342,7 +369,7 @@ async fn fetch(
             };
             let reading = async {
                 delay().await;
-                let read = async || writer.fetch_value(&wanted, with_neighbours).await;
+                let read = async || reader.fetch_value(&wanted, with_neighbours).await;
                 let found = persist(&host, read).await;
                 delay().await;
                 found

@@ -8,11 +8,13 @@
 //! This module balances partition counts, and `by_load` balances weights.
 //!
 //! Ownership follows a worker's name, so a restarted worker keeps the partitions that it had. But a
-//! worker that still has a partition in memory comes first. `standbys` chooses who else should have each.
+//! worker that still has a partition in memory comes first. `teams` chooses who else should have each,
+//! or `standbys` on fewer than six machines.
 
 mod by_load;
 mod standbys;
 mod swaps;
+mod teams;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -44,8 +46,7 @@ pub fn next_view(
         None => {
             arrange(&mut members, &[]);
             let placement = Placement::even(partitions, members.len() as u16);
-            let standbys = standbys::choose(None, &members, &placement, Keep::FairShares);
-            View { number: 1, members, placement, secret, standbys, follows_outage: false }
+            with_standbys(None, View::without_standbys(1, members, placement, secret), Keep::FairShares)
         }
     }
 }
@@ -81,9 +82,14 @@ pub(crate) fn next_view_by_load(
 
 /// `next`, but with every standby of `previous` that can stay one, unless another member `claims` it.
 pub(crate) fn keeping_standbys(previous: &View, next: View, claims: &Claims) -> View {
-    let standbys =
-        standbys::choose(Some(previous), &next.members, &next.placement, Keep::All(claims));
-    View { standbys, ..next }
+    with_standbys(Some(previous), next, Keep::All(claims))
+}
+
+fn with_standbys(previous: Option<&View>, mut view: View, keep: Keep<'_>) -> View {
+    if !teams::place(previous, &mut view, keep) {
+        view.standbys = standbys::choose(previous, &view.members, &view.placement, keep);
+    }
+    view
 }
 
 /// `place` is given the member that holds each partition, if any does, and the members in their order.
@@ -106,15 +112,8 @@ fn build_next(
     let holders =
         Vec::from_iter(owners.map(|(id, owner)| claimant(id).or_else(|| successor(owner))));
     let placement = place(&holders, &members);
-    let standbys = standbys::choose(Some(previous), &members, &placement, Keep::FairShares);
-    let view = View {
-        number: previous.number + 1,
-        members,
-        placement,
-        secret: previous.secret,
-        standbys,
-        follows_outage: false,
-    };
+    let view = View::without_standbys(previous.number + 1, members, placement, previous.secret);
+    let view = with_standbys(Some(previous), view, Keep::FairShares);
     view.assert_places_every_partition();
     assert_eq!(view.placement.owners.len(), holders.len(), "the number of partitions changed");
     view

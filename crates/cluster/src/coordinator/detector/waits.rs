@@ -86,18 +86,18 @@ impl Waits {
                 .get(&index)
                 .is_some_and(|it| matches!(it.heartbeat.condition.wait, Wait::Output { .. }))
         };
-        let mut links = BTreeSet::new();
+        let (mut links, place_of) = (BTreeSet::new(), |index| health.place_of(index));
         for (&waiter, entry) in heard.iter().filter(|(_, it)| it.has_long_waited(now)) {
             let peers = match entry.heartbeat.condition.wait {
-                Wait::Frames { at, from } => Vec::from_iter(from.into_iter().filter(|peer| {
+                Wait::Frames { at, from } => Vec::from_iter(from.into_iter().filter_map(place_of).filter(|peer| {
                     // An idle peer would have begun the step, had it received a frame.
-                    let peer = heard.get(&usize::from(*peer)).map(|it| it.heartbeat.condition);
+                    let peer = heard.get(peer).map(|it| it.heartbeat.condition);
                     peer.is_some_and(|it| it.sent >= Some(at) || it.wait == Wait::Nothing)
                 })),
-                Wait::Report { from, .. } if !is_recording(from.into()) => vec![from],
+                Wait::Report { from, .. } => Vec::from_iter(place_of(from).filter(|it| !is_recording(*it))),
                 _ => continue,
             };
-            let peers = peers.into_iter().map(usize::from).filter(|it| heard.contains_key(it));
+            let peers = peers.into_iter().filter(|it| heard.contains_key(it));
             links.extend(peers.map(|peer| [waiter.min(peer), waiter.max(peer)]));
         }
         let incarnation = |index: usize| health.members[index].incarnation;
@@ -151,7 +151,7 @@ impl Waits {
         // The steps of a redo belong to epoch 0, and wait for no load.
         let holds_up_redo = beats().any(|it| {
             matches!(it.condition.wait, Wait::Frames { at, from }
-                if at.0.epoch == 0 && from.iter().any(|it| !heard.contains_key(&usize::from(*it))))
+                if at.0.epoch == 0 && from.iter().any(|it| health.place_of(*it).is_none_or(|it| !heard.contains_key(&it))))
         });
         if health.heard.is_empty()
             || (health.any_is(Activity::Loading) && !holds_up_redo)

@@ -11,7 +11,7 @@ use crate::control::lease::Leases;
 use crate::control::output::Location;
 use crate::worker::{Halt, Settings};
 use crate::{
-    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Seal, UnreadableRecord, View,
+    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Member, Seal, UnreadableRecord, View,
     ViewNumber,
 };
 
@@ -65,12 +65,9 @@ impl History {
         })?;
         // Several records are accepted at once only while catching up, when entries are ignored.
         let mut entry = Entry::Other;
-        self.log.read(offset, &record, |at, accepted| {
+        self.log.read(offset, &record, |at, accepted, view| {
             entry = Self::keep(&mut self.cuts, accepted, bytes.len(), at);
-            if let ControlRecord::View(view)
-            | ControlRecord::Cut(Cut { checkpoint: Some(Checkpoint { view, .. }), .. }) =
-                accepted
-            {
+            if let Some(view) = view {
                 self.views.entry(view.number).or_insert_with(|| view.clone());
             }
         });
@@ -90,7 +87,7 @@ impl History {
     fn keep(cuts: &mut Cuts, record: &ControlRecord, bytes: usize, offset: u64) -> Entry {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
-            ControlRecord::View(_) => return Entry::View,
+            ControlRecord::View(_) | ControlRecord::Handover(_) => return Entry::View,
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
             | ControlRecord::TimeConfirmation(_)
@@ -171,6 +168,26 @@ impl History {
 
     pub(crate) fn view(&self) -> Option<&View> {
         self.log.view()
+    }
+
+    /// # Panics
+    /// If the log has no view.
+    pub(crate) fn home(&self) -> &View {
+        self.log.home().expect("every view has a home view")
+    }
+
+    /// The members of the newest view, and then the others of its home view. Messages name them by these places.
+    pub(crate) fn everyone(&self) -> Vec<&Member> {
+        let owners = self.view().map_or(&[][..], |view| &view.members);
+        owners.iter().chain(self.home().members.iter().filter(|it| !owners.contains(it))).collect()
+    }
+
+    /// The partitions of which the home view gives this member a copy, apart from those that it owns now.
+    pub(crate) fn standbys_of(&self, member: &Member) -> Vec<PartitionId> {
+        let Some((view, home)) = self.view().zip(self.log.home()) else { return Vec::new() };
+        let index = home.index_of(member);
+        let held = home.partitions().filter(|id| home.holders(*id).any(|it| Some(it) == index));
+        held.filter(|id| view.owner_of(*id) != Some(member)).collect()
     }
 
     pub(crate) fn view_number(&self) -> ViewNumber {

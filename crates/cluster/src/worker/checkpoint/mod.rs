@@ -2,6 +2,7 @@
 
 pub(crate) mod cuts;
 pub(crate) mod history;
+pub(super) mod keeper;
 mod kept;
 pub(super) mod schedule;
 pub(super) mod store_watch;

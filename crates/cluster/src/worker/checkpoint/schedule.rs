@@ -7,7 +7,7 @@
 //!
 //! A checkpoint makes nothing durable that the log has not. It only shortens a recovery, and frees memory
 //! and the log. So one is due when the work since the last has used a fixed share of its limits, or when
-//! something waits for it. Otherwise the gap grows with the view's age, since a view that has just begun
+//! something waits for it. Otherwise the gap grows with the home view's age, since a view that has just begun
 //! is the likeliest to end.
 
 use std::time::Duration;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use epochwright_engine::Epoch;
 
 use super::cuts::Backlog;
+use super::history::History;
 use crate::CheckpointPart;
 use crate::worker::epoch::status::EpochStatus;
 use crate::worker::{Context, Pressure, Settings};
@@ -92,6 +93,26 @@ enum Part {
 }
 
 impl CheckpointSchedule {
+    /// Goes on after a handover. `first` and `last` are when the home view's checkpoints were taken.
+    pub(crate) fn resume(
+        flight: Option<CheckpointPart>,
+        [first, last]: [Duration; 2],
+        history: &History,
+        now: Duration,
+    ) -> Self {
+        let last_epoch = flight.map_or(history.base(), |it| it.epoch);
+        Self {
+            flight: flight.map(|it| (it.epoch, Part::Saving)),
+            first_taken: Some(first),
+            last_taken: Some(last),
+            last_epoch,
+            changed: true,
+            epochs_since: (history.last_epoch() - last_epoch).min(CHECKPOINT_EPOCHS.into()) as u32,
+            time_since: now - last,
+            ..Self::default()
+        }
+    }
+
     /// When to take the next, unless one is in flight.
     pub(crate) fn due(&self, settings: &Settings) -> Option<Duration> {
         // Reads change nothing, but a recovery would still have to go through their epochs.
@@ -121,10 +142,6 @@ impl CheckpointSchedule {
     /// Whether everything that has run is in an announced checkpoint.
     pub(crate) fn is_settled(&self) -> bool {
         self.last_taken.is_some() && !self.changed && self.flight.is_none()
-    }
-
-    pub(crate) fn has_taken_any(&self) -> bool {
-        self.last_taken.is_some()
     }
 
     pub(crate) fn note_changes(&mut self) {

@@ -10,6 +10,8 @@
 //! - **The members share one store.** In a view's first checkpoint, a worker's part counts as saved
 //!   only once that worker can see worker 0's part. If it cannot, the cluster drains too. A new log
 //!   takes no input before its first checkpoint.
+//!
+//! All views here are home views, since a handover leaves the store as it is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -155,7 +157,7 @@ impl StoreWatch {
     /// Worker 0's next trim, once it is due. It and its audit outlast a view, since a listing of a
     /// large store may take longer than one.
     pub(crate) fn take_trim(&mut self, cx: &mut Context) -> Option<TrimPoint> {
-        let last_view = std::mem::replace(&mut self.trims_in, cx.history.view_number());
+        let last_view = std::mem::replace(&mut self.trims_in, cx.history.home().number);
         let (now, newest) = (cx.now.elapsed, cx.history.base());
         if cx.history.checkpoint()?.view.number > last_view {
             // Another worker 0 has announced a checkpoint since, and may have trimmed further.
@@ -219,7 +221,7 @@ impl StoreWatch {
     }
 
     fn audit(&mut self, cx: &mut Context) {
-        let view = cx.history.view_number();
+        let view = cx.history.home().number;
         if let Some(checkpoint) = cx.history.checkpoint()
             && self.auditing.replace(view) != Some(view)
         {
@@ -228,7 +230,7 @@ impl StoreWatch {
     }
 
     pub(crate) fn audited(&mut self, cx: &Context, checkpoint: Epoch, loss: Option<Loss>) {
-        let view = cx.history.view_number();
+        let view = cx.history.home().number;
         let was_failing = self.failed.take().is_some();
         self.auditing = None;
         let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
@@ -309,14 +311,13 @@ impl StoreWatch {
     /// Whether this worker's audit or scrub has shown that a recovery would fail.
     pub(crate) fn has_failed(&self, cx: &Context) -> bool {
         let (view, epoch) = self.whole_from;
-        self.failed.is_some() || (view == cx.history.view_number() && cx.history.base() < epoch)
+        self.failed.is_some() || (view == cx.history.home().number && cx.history.base() < epoch)
     }
 
     /// Whether any member's audit has failed. All report that, since a coordinator may not hear the
     /// one that audits. Before the view's first checkpoint, input may have stopped for another reason.
     pub(crate) fn knows_of_loss(&self, cx: &Context) -> bool {
-        let saved_in = cx.history.checkpoint().map(|it| it.view.number);
-        self.has_failed(cx) || (self.stops_input && saved_in == Some(cx.history.view_number()))
+        self.has_failed(cx) || (self.stops_input && cx.history.log().has_saved_home())
     }
 
     pub(crate) fn wants_checkpoint(&self) -> bool {

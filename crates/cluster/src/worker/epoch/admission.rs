@@ -53,8 +53,9 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub(super) fn new(began: Duration, deferred: u64, carryover: &Carryover) -> Self {
-        Self { began, deferred, anyone_full: carryover.is_store_short, ..Self::default() }
+    pub(super) fn new(began: Duration, deferred: u64, carryover: &Carryover, is_compaction_behind: bool) -> Self {
+        let anyone_full = carryover.is_store_short;
+        Self { began, deferred, anyone_full, is_compaction_behind, ..Self::default() }
     }
 
     pub(super) fn takes_input(&self, cx: &Context, is_draining: bool) -> bool {

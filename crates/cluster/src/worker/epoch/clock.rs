@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochwright_engine::WorkerIndex;
 
-use crate::time::{CarriedTime, Reading, Standstill, Verdict};
+use crate::time::{CarriedTime, Reading, Standstill, Verdict, is_close};
 use crate::worker::Now;
 
 #[derive(Default)]
@@ -19,6 +19,11 @@ impl Clock {
     pub(crate) fn read(&self, worker: WorkerIndex, now: Now) -> Reading {
         let carried = self.carried.with(&self.coordinators, now);
         Reading { worker, wall: now.unix_micros, carried }
+    }
+
+    /// Whether its wall clock does not bear out the time that it and the coordinators carry.
+    pub(crate) fn doubts_time(&self, now: Now) -> bool {
+        self.carried.with(&self.coordinators, now).is_none_or(|it| !is_close(it, now.unix_micros))
     }
 
     /// `last` is the time of the epoch before, and `is_fresh` means that the readings were taken a moment ago.

@@ -31,7 +31,7 @@ pub struct Replies(Vec<(GatewayId, Bytes)>, Epoch);
 /// This worker's part of a checkpoint at a confirmed epoch.
 pub struct Snapshot {
     epoch: Epoch,
-    taken: Taken,
+    pub(crate) taken: Taken,
 }
 
 impl Unconfirmed {
@@ -95,6 +95,12 @@ impl IntoIterator for Replies {
 }
 
 impl Snapshot {
+    /// One to which the partitions have yet to be added.
+    pub(crate) fn empty(accepted: &AcceptedCut, leeway: Duration, purge_through: Epoch) -> Self {
+        let taken = Taken { changes: Vec::new(), leeway, purge_through, live_bytes: 0 };
+        Self { epoch: accepted.cut().epoch, taken }
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

@@ -5,6 +5,8 @@
 //! anything, and the other that everybody is ready. Otherwise partitions are loaded from the newest
 //! checkpoint, and `redo` fetches the writes that they lack from the log.
 //!
+//! After a [handover](crate::Handover) nobody loads anything, so the second step is left out.
+//!
 //! Earlier releases recorded no writes. The members run such an epoch again, and check its digest.
 
 mod output_reader;
@@ -17,6 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, EpochInput, EpochReport, is_source_version};
 
+use super::checkpoint::keeper::Keeper;
 use super::epoch::carryover::{Carryover, Steps};
 use super::epoch::confirm::Unconfirmed;
 use super::epoch::membership::{Membership, StepOutcome};
@@ -117,8 +120,9 @@ impl Recovery {
             promoted_partitions: replicas.promoted(),
             ..RecoveryTimes::default()
         };
-        let from = cx.history.checkpoint().cloned();
-        cx.effects.push_back(Effect::OpenSnapshots { view, me: membership.me, from });
+        if !cx.history.log().is_handed_over() {
+            Keeper::open(cx, view, membership.me);
+        }
         // The shards are read while the partitions catch up.
         let target = last_to_redo(cx, cx.history.base());
         membership.open_shards(cx, target);
@@ -159,7 +163,8 @@ impl Recovery {
     /// Takes the last step if every member is ready, and returns whether it did.
     pub(super) fn finish(&mut self, cx: &mut Context, mailbox: &mut Mailbox<PeerSummary>) -> bool {
         matches!(self.stage, Stage::Waiting)
-            && self.membership.finish_recovery_step(cx, mailbox).is_some()
+            && (cx.history.log().is_handed_over()
+                || self.membership.finish_recovery_step(cx, mailbox).is_some())
     }
 
     pub(super) fn into_running(mut self, cx: &mut Context, carryover: &mut Carryover) -> Running {
@@ -217,8 +222,10 @@ impl Recovery {
         let epoch = self.membership.epoch();
         let target = if self.has_diverged { epoch } else { last_to_redo(cx, epoch) };
         if epoch == self.last {
-            let nothing = vec![Bytes::new(); self.membership.view.members.len()];
-            self.membership.begin_recovery_step(cx, nothing);
+            if !cx.history.log().is_handed_over() {
+                let nothing = vec![Bytes::new(); self.membership.view.members.len()];
+                self.membership.begin_recovery_step(cx, nothing);
+            }
             self.stage = Stage::Waiting;
         } else if target > epoch {
             replicas.take_from_engine(cx);

@@ -16,7 +16,8 @@
 //! - It takes every checkpoint that its owner takes, so it knows what the store has.
 //! - [`History`] keeps every cut that a replica has yet to apply.
 //! - Whatever another version wrote has passed this version's check before it is promoted.
-//! - No step and no cut waits for a standby, and any standby can be dropped at any time.
+//! - No step and no cut waits for a standby, and any standby can be dropped at any time, unless this
+//!   worker [stores](super::checkpoint::keeper) that partition.
 
 mod checks;
 mod loads;
@@ -41,6 +42,7 @@ use super::checkpoint::history::History;
 use super::recovery::planned_view::PlannedView;
 use super::{Context, Effect, StandbyCount};
 use crate::control::output;
+use crate::tuning::TUNING;
 use crate::{Cut, FedParts, Output, ViewNumber};
 
 #[derive(Default)]
@@ -49,7 +51,7 @@ pub(super) struct Replicas {
     /// The next view, whose partitions it holds in advance.
     pub(super) planned_view: Option<PlannedView>,
     allowance: Allowance,
-    /// It holds all the standbys that the view gives it, or will.
+    /// It holds all the standbys that the view gives it, or will. Third copies do not count.
     has_room: bool,
     /// The standbys that it has dropped for lack of room, each with its bytes and until when those count.
     too_large: BTreeMap<PartitionId, (usize, Duration)>,
@@ -167,6 +169,15 @@ impl Replicas {
         }
     }
 
+    /// Whether a partition that it stores has long lacked some writes. As its owner, it would get them from the log.
+    pub(super) fn is_keeper_unfed(&self, cx: &Context) -> bool {
+        let mut kept = cx.keeper.partitions().iter().filter_map(|id| self.all.get(id));
+        kept.any(|it| {
+            it.reach < cx.history.last_epoch()
+                && it.unfed_since.is_some_and(|at| cx.now.elapsed - at >= TUNING.detection.overdue)
+        })
+    }
+
     /// How many owned partitions have yet to be loaded.
     pub(super) fn lacking(&self) -> usize {
         self.owned().filter(|replica| !replica.is_held()).count()
@@ -191,7 +202,7 @@ impl Replicas {
         let (mut room, mut has_applied) = (URGENT_SLICE_BYTES, false);
         for replica in self.all.values_mut().filter(|replica| replica.role == Role::Owner) {
             while room > 0 && replica.can_apply() {
-                self.checks.add(replica.apply(&cx.history, &mut room, doubts_blank_cuts));
+                self.checks.add(replica.apply(cx, &mut room, doubts_blank_cuts));
                 has_applied = true;
             }
         }
@@ -212,7 +223,8 @@ impl Replicas {
         assert!((base..=cx.history.last_epoch()).contains(&epoch), "a promotion outside the log");
         for (id, mut replica) in self.all.extract_if(.., |_, it| it.role == Role::Owner) {
             assert_eq!(replica.at, epoch, "partition {id} is ahead of its view");
-            cx.engine.promote(replica.take_standby().expect("none is lacking"), base, epoch);
+            let standby = replica.take_standby().expect("none is lacking");
+            cx.engine.promote(standby, base, cx.keeper.part().map(|it| it.epoch), epoch);
         }
         true
     }
@@ -227,8 +239,7 @@ impl Replicas {
     }
 
     pub(super) fn count(&self, cx: &Context) -> StandbyCount {
-        let view = cx.history.view().into_iter();
-        let assigned = Vec::from_iter(view.flat_map(|view| view.standbys_of(&cx.identity.member)));
+        let assigned = cx.history.standbys_of(&cx.identity.member);
         let ready = assigned.iter().filter(|id| self.is_ready(**id)).count();
         StandbyCount { assigned: assigned.len(), ready, bytes: self.bytes() }
     }

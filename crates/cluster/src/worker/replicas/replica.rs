@@ -172,10 +172,11 @@ impl Replica {
     /// changes of that checkpoint. If it `doubts_blank_cuts`, only a cut with outputs drops published events.
     pub(super) fn apply(
         &mut self,
-        history: &History,
+        cx: &mut Context,
         room: &mut usize,
         doubts_blank_cuts: bool,
     ) -> Option<Changes> {
+        let history = &cx.history;
         let Contents::Held(standby) = &mut self.contents else { panic!("it has no contents") };
         assert!(self.at < self.reach, "a replica goes beyond its writes");
         let (first, mut parts) = (self.at + 1, Vec::new());
@@ -204,6 +205,8 @@ impl Replica {
                 standby.release(announced.epoch);
             }
         }
-        last.takes_checkpoint.then(|| standby.checkpoint(last.epoch, last.stamp.time))
+        let changes = last.takes_checkpoint.then(|| standby.checkpoint(last.epoch, last.stamp.time))?;
+        cx.keeper.add(last.epoch, standby.partition(), &changes, &mut cx.effects);
+        Some(changes)
     }
 }

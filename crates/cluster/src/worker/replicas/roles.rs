@@ -1,7 +1,7 @@
 //! Which partitions a worker should hold, and what it gives up when they do not fit.
 //!
-//! It must hold those that it owns, and those that a planned view would give it. Standbys get the memory
-//! for state that is left: first those of this view, then those of the planned one. A worker that is no member
+//! It must hold those that it owns or stores, and those that a planned view would give it. Standbys get the memory
+//! for state that is left: first those of this view, with third copies last, then those of the planned one. A worker that is no member
 //! keeps what it has as standbys, for as long as it can follow them. So one that was evicted by mistake, or
 //! relieved, gets its partitions back without the store.
 
@@ -60,7 +60,7 @@ impl Replicas {
 
         let (history, base) = (&cx.history, cx.history.base());
         // Earlier owners may be gone, so a new standby waits for a checkpoint of this view.
-        let is_recent = history.checkpoint().is_none_or(|it| it.view.number == view.number);
+        let is_recent = history.checkpoint().is_none() || history.log().has_saved_home();
         let mut first_unread = history.last_epoch();
         for (id, role) in roles {
             if let Some(replica) = self.all.get_mut(&id) {
@@ -109,14 +109,22 @@ impl Replicas {
         let planned = self.planned_view.iter().filter(|_| self.allowance.heirs && can_follow);
         roles.extend(planned.clone().flat_map(|it| &it.gains).map(|id| (*id, Role::Heir)));
 
-        let mut standbys = match index {
-            Some(_) => Vec::from_iter(view.standbys_of(me)),
+        for id in cx.keeper.partitions().iter().filter(|id| view.owner_of(**id) != Some(me)) {
+            roles.entry(*id).or_insert(Role::Standby);
+        }
+
+        let home = cx.history.home();
+        let is_third_copy = |id: PartitionId| {
+            home.index_of(me).is_some() && home.standby_of(id) != Some(me)
+        };
+        let mut standbys = match home.index_of(me) {
+            Some(_) => cx.history.standbys_of(me),
             None => all_held().filter(|_| cx.is_clusters_version()).collect(),
         };
         standbys.retain(|id| !roles.contains_key(id));
         self.too_large.retain(|_, (_, until)| *until > cx.now.elapsed);
         let known = |id: &PartitionId| self.too_large.get(id).map(|(bytes, _)| *bytes);
-        standbys.sort_by_key(|id| (held(id).is_none(), known(id)));
+        standbys.sort_by_key(|id| (is_third_copy(*id), held(id).is_none(), known(id)));
         let (usual, limit) = (self.usual_bytes(cx).unwrap_or(0), cx.settings.state_bytes);
         let bytes =
             |id: &PartitionId| held(id).map(Partition::fixed_bytes).or(known(id)).unwrap_or(usual);
@@ -128,10 +136,11 @@ impl Replicas {
             used += bytes(&id);
             used < limit - headroom
         };
-        let mut too_large = Vec::new();
+        let (mut too_large, mut keeps_standbys) = (Vec::new(), has_room);
         for id in standbys {
             if !fits(id) {
                 has_room = false;
+                keeps_standbys &= is_third_copy(id);
                 let size = (bytes(&id), cx.now.elapsed + KNOWN_SIZE_TTL);
                 too_large.extend(held(&id).map(|_| (id, size)));
             }
@@ -143,7 +152,7 @@ impl Replicas {
             }
         }
         self.too_large.extend(too_large);
-        self.has_room = has_room;
+        self.has_room = keeps_standbys;
         self.has_next_standbys = roles.values().any(|role| *role == Role::NextStandby);
         roles
     }

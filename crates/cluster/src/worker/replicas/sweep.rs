@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochwright_engine::{Partition, PartitionId};
+use epochwright_engine::{Epoch, Partition, PartitionId};
 
 use super::Replicas;
 use super::replica::Role;
 use crate::worker::epoch::load_meter::LoadMeter;
 use crate::worker::{Context, Effect, Wake};
-use crate::{FedParts, PartitionSet, Subscription};
+use crate::{FedParts, Member, PartitionSet, Subscription};
 
 /// Writes gather for this long before they are applied, since a batch has fewer cache misses. It is
 /// also about what a promotion has left to apply.
@@ -101,7 +101,7 @@ impl Replicas {
                     self.sweep.next = *id;
                     return;
                 }
-                self.checks.add(replica.apply(&cx.history, &mut room, doubts_blank_cuts));
+                self.checks.add(replica.apply(cx, &mut room, doubts_blank_cuts));
             }
         }
         // The first replicas have not seen what arrived during the sweep.
@@ -142,8 +142,7 @@ impl Replicas {
 
     /// Of two partitions that the set cannot tell apart, the one that is missing counts.
     fn held(&self, cx: &Context) -> PartitionSet {
-        let standbys =
-            cx.history.view().into_iter().flat_map(|it| it.standbys_of(&cx.identity.member));
+        let standbys = cx.history.standbys_of(&cx.identity.member).into_iter();
         let gains = self.planned_view.iter().flat_map(|it| &it.gains);
         let wanted = standbys.chain(gains.chain(self.all.keys()).copied());
         let present = cx.engine.partitions().map(Partition::id).chain(self.all.keys().copied());
@@ -151,22 +150,37 @@ impl Replicas {
         wanted.filter(|id| !self.is_ready(*id)).fold(present, PartitionSet::without)
     }
 
-    /// Each replica needs its present owner, and the one that wrote the next epoch that it lacks.
+    /// Each replica needs its present owner, and the one that wrote the next epoch that it lacks. In a team, a
+    /// worker follows all holders of its partitions, so that a handover changes no subscription.
     fn subscribe(&mut self, cx: &mut Context) {
-        let (history, me) = (&cx.history, cx.identity.member.incarnation);
+        let (history, me) = (&cx.history, &cx.identity.member);
         let mut wanted = BTreeMap::new();
+        let mut want = |id: PartitionId, owner, reach: Epoch| {
+            let (Member { incarnation, .. }, new): (&Member, _) =
+                (owner, Subscription { partitions: Vec::new(), after: reach, next: 0 });
+            let (_, Subscription { partitions, after, .. }) =
+                wanted.entry(*incarnation).or_insert((owner, new));
+            *after = reach.min(*after);
+            if let Err(at) = partitions.binary_search(&id) {
+                partitions.insert(at, id);
+            }
+        };
         for (id, replica) in self.all.iter().filter(|(_, replica)| replica.role != Role::Owner) {
             let lacked = history.cuts(replica.reach + 1..=history.last_epoch()).next();
             let views = [history.view(), lacked.and_then(|it| history.view_numbered(it.view))];
             let owners = views.into_iter().filter_map(|view| view?.owner_of(*id));
-            for owner in owners.filter(|owner| owner.incarnation != me) {
-                let new = Subscription { partitions: Vec::new(), after: replica.reach, next: 0 };
-                let (_, Subscription { partitions, after, .. }) =
-                    wanted.entry(owner.incarnation).or_insert((owner, new));
-                *after = replica.reach.min(*after);
-                partitions.extend((partitions.last() != Some(id)).then_some(id));
+            owners.for_each(|owner| want(*id, owner, replica.reach));
+        }
+        if let Some(home) = history.log().home().filter(|it| !it.teams.is_empty()) {
+            let in_engine = cx.engine.partitions().map(|it| (it.id(), history.last_epoch()));
+            for (id, reach) in self.all.iter().map(|(id, it)| (*id, it.reach)).chain(in_engine) {
+                let holders = || home.holders(id).map(|it| &home.members[usize::from(it)]);
+                if holders().any(|it| it == me) {
+                    holders().for_each(|holder| want(id, holder, reach));
+                }
             }
         }
+        wanted.remove(&me.incarnation);
         let ended = self.sweep.subscribed.extract_if(.., |owner, _| !wanted.contains_key(owner));
         cx.effects.extend(ended.map(|(owner, _)| Effect::Unsubscribe(owner)));
         for (incarnation, (owner, subscription)) in wanted {

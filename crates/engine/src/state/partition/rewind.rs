@@ -3,8 +3,8 @@
 //! The before-images that lead back to a checkpoint also lead to any epoch since. So a *savepoint* is
 //! little more than a place in them, and a rewind costs only as much as it takes back.
 //!
-//! A checkpoint that was taken but never announced is taken back too. Its changes then belong to the
-//! next one, as if it had not been.
+//! A checkpoint that one of those epochs took is taken back too, and so is one that will never be
+//! announced. Its changes then belong to the next one, as if it had not been.
 
 use std::sync::Arc;
 
@@ -94,13 +94,13 @@ impl Partition {
 
     /// Returns to the state after `epoch`, and drops all savepoints.
     pub(super) fn rewind(&mut self, epoch: Epoch) {
-        self.take_back_checkpoints();
+        self.take_back_checkpoints(epoch);
         let Some(first) = self.savepoints.iter().rposition(|it| it.epoch <= epoch) else {
             panic!("partition {} cannot rewind to epoch {epoch}", self.id);
         };
         let undone = Vec::from_iter(self.savepoints.drain(..).skip(first));
         let Savepoint { place, replies, ref deferred, .. } = undone[0];
-        let undo = &mut self.undo[0];
+        let undo = self.undo.back_mut().expect("an installed partition");
         assert_eq!(place.checkpoint, undo.epoch, "a rewind goes behind an announced checkpoint");
         let entries = undo.entries.split_off(place.entries);
         let shared = undo.shared.split_off(place.shared);
@@ -118,10 +118,10 @@ impl Partition {
         self.list_changed_values();
     }
 
-    /// Joins all before-images to those of the announced checkpoint. The large values must then be
-    /// [listed](Self::list_changed_values) again.
-    pub(super) fn take_back_checkpoints(&mut self) {
-        while self.undo.len() > 1 {
+    /// Joins the before-images of the unannounced checkpoints `after` that epoch to those of the one before. The
+    /// large values must then be [listed](Self::list_changed_values) again.
+    pub(super) fn take_back_checkpoints(&mut self, after: Epoch) {
+        while self.undo.len() > 1 && self.undo.back().is_some_and(|it| it.epoch > after) {
             let later = self.undo.pop_back().expect("it has two");
             let earlier = self.undo.back_mut().expect("it had two");
             let mut stretch = Arc::unwrap_or_clone(std::mem::take(&mut earlier.stretch));
@@ -137,10 +137,10 @@ impl Partition {
         }
     }
 
-    /// Gives the next checkpoint exactly the large values that differ from those of the announced one.
+    /// Gives the next checkpoint exactly the large values that differ from those of the last one.
     pub(super) fn list_changed_values(&mut self) {
         self.changes = Changes::default();
-        for (key, stored) in &self.undo[0].values {
+        for (key, stored) in &self.undo.back().expect("an installed partition").values {
             let (key, field) = split_field_key(&self.entities.secret, &key[1..]).expect("a key");
             let row = self.entities.read(&key);
             if row.large(field) != stored.as_ref() {

@@ -6,7 +6,7 @@ use crate::{Changes, Epoch, PartitionId, Unpublished};
 
 /// A replica of a partition, as of some accepted epoch.
 ///
-/// It takes the same checkpoints as the owner, and stores none. So once it is
+/// It takes the same checkpoints as the owner. So they can be stored in place of the owner's, and once it is
 /// [promoted](crate::Engine::promote), it knows what the store lacks. It keeps no reply and no large value
 /// that the store has.
 pub struct Standby {
@@ -27,14 +27,20 @@ impl Standby {
         Self { partition }
     }
 
-    pub(crate) fn into_owned(mut self, checkpoint: Epoch, epoch: Epoch) -> Partition {
+    pub(crate) fn into_owned(mut self, checkpoint: Epoch, in_flight: Option<Epoch>, epoch: Epoch) -> Partition {
         // Before a replay, it has not passed the cut that announces the checkpoint.
         if self.partition.undo[0].epoch < checkpoint {
             self.release(checkpoint);
         }
         let Self { mut partition, .. } = self;
         assert_eq!(partition.undo[0].epoch, checkpoint, "a standby has missed a checkpoint");
-        partition.join_unannounced();
+        match in_flight {
+            Some(_) => {
+                let taken = partition.undo.iter().skip(1).map(|it| it.epoch);
+                assert!(taken.eq(in_flight), "a standby has missed the checkpoint in flight");
+            }
+            None => partition.join_unannounced(),
+        }
         partition.forget_recent_changes();
         partition.set_savepoint(epoch, epoch);
         partition
@@ -93,7 +99,7 @@ impl Partition {
     /// Gives the next checkpoint the changes of those that were never announced.
     fn join_unannounced(&mut self) {
         if self.undo.len() > 1 {
-            self.take_back_checkpoints();
+            self.take_back_checkpoints(0);
             self.list_changed_values();
         }
     }

@@ -2,6 +2,7 @@
 //! compaction, scrubbing and clean-up.
 
 mod backlog;
+mod finder;
 mod losses;
 mod pacer;
 mod probes;
@@ -20,13 +21,14 @@ use epochwright_engine::{
     WorkerIndex,
 };
 use epochwright_snapshot::{
-    Error, Insistent, LoadProgress, ObjectStore, Sceptical, Snapshots, TokioSpawner,
+    Error, Insistent, LoadProgress, ObjectStore, Reader, Sceptical, Snapshots, TokioSpawner,
 };
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use self::finder::{Finder, Questions};
 use self::losses::{Losses, Missed};
 use self::pacer::Pacer;
 use self::retry::Retry;
@@ -62,8 +64,10 @@ pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
     health: HealthReporter,
     view_check: Arc<ViewCheck>,
-    /// The saver of the current view, and its queue.
+    /// The saver of the home view, and its queue.
     saver: Option<(Task, mpsc::Sender<Save>)>,
+    /// In a view that a handover has made, what reads in place of the saver.
+    reader: Option<(Reader, Task)>,
     /// Tells the saver that it has work.
     needed: Arc<Notify>,
     /// The engine bounds the number of open lookups.
@@ -107,6 +111,7 @@ impl Storage {
             health,
             view_check,
             saver,
+            reader: None,
             needed: Arc::default(),
             lookups,
             fetches,
@@ -161,9 +166,8 @@ impl Storage {
         let room = self.room.borrow().for_view(view.placement.workers);
         self.room = watch::Sender::new(room);
         let (queue, queued) = mpsc::channel(1);
-        let (lookups, asked) = mpsc::unbounded_channel();
-        let (fetches, wanted) = mpsc::unbounded_channel();
-        (self.lookups, self.fetches, self.needed) = (Some(lookups), Some(fetches), Arc::default());
+        let (finder, questions) = self.finder(view.number);
+        self.needed = Arc::default();
         let (needed, view_check) = (Arc::clone(&self.needed), Arc::clone(&self.view_check));
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let (retry, compaction_rate, size) = (self.retry, self.compaction_rate, self.store_bytes);
@@ -180,13 +184,12 @@ impl Storage {
                 needed.notified().await;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
                 let writer = saver.slow_names.watch(0, retry.until_available(resume)).await?;
-                let fetching = saver.fetch(&writer, wanted).map(Ok);
+                let (usual, essential) = (writer.reader(), writer.sceptical().reader());
                 tokio::try_join!(
                     saver.run(&writer, queued),
-                    saver.look_up_replies(&writer, asked).map(Ok),
                     saver.scrub(&writer).map(Ok),
                     OptionFuture::from(size.map(|_| room::watch(&saver.room, &writer))).map(Ok),
-                    fetching
+                    finder.answer(&usual, &essential, questions).map(Ok)
                 )
             };
             if let Err(damage) = serving.await {
@@ -195,6 +198,25 @@ impl Storage {
             }
         });
         self.saver = Some((saver, queue));
+    }
+
+    /// Sends all further lookups and fetches to the finder that it returns.
+    fn finder(&mut self, view: ViewNumber) -> (Finder, Questions) {
+        let ((lookups, asked), (fetches, wanted)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        (self.lookups, self.fetches) = (Some(lookups), Some(fetches));
+        let (metrics, inbox) = (self.metrics.clone(), self.inbox.clone());
+        (Finder { view, retry: self.retry, metrics, inbox }, (asked, wanted))
+    }
+
+    pub(super) fn read(&mut self, view: ViewNumber, newest: Checkpoint, partitions: Vec<PartitionId>) {
+        if let Some((reader, _)) = &self.reader {
+            return reader.follow(newest);
+        }
+        let (reader, (finder, questions)) = (self.snapshots.snapshots.reader(newest, partitions), self.finder(view));
+        let usual = reader.clone();
+        // No call is replayed after a handover, so none of its values is essential.
+        let task = self.inbox.spawn(|_| async move { finder.answer(&usual, &usual, questions).await });
+        self.reader = Some((reader, task));
     }
 
     pub(super) fn save(&self, snapshot: Snapshot) {
@@ -225,9 +247,12 @@ impl Storage {
         self.needed.notify_one();
     }
 
+    pub(super) fn leave_view(&mut self) {
+        (self.reader, self.lookups, self.fetches, self.clean) = Default::default();
+    }
+
     pub(super) fn close(&mut self) {
-        (self.saver, self.lookups, self.fetches) = (None, None, None);
-        self.clean = None;
+        self.saver = None;
     }
 
     pub(super) fn load(

@@ -1,21 +1,17 @@
-//! Stores one view's snapshots, compacts them and scrubs them. It also looks up cold replies and large values in
-//! them.
+//! Stores one view's snapshots, compacts them and scrubs them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Event, Snapshot};
 use epochwright_cluster::{View, ViewNumber};
-use epochwright_engine::{Changes, Epoch, Found, PartitionId, ReplyLookup};
+use epochwright_engine::{Changes, Epoch, PartitionId};
 use epochwright_snapshot::{Compaction, Error, Writer};
-use futures::{FutureExt, StreamExt, stream};
-use parking_lot::Mutex;
+use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout_at};
 
-use super::Fetch;
 use super::backlog::{Backlog, watch_step};
 use super::pacer::Pacer;
 use super::retry::Retry;
@@ -43,58 +39,6 @@ pub(super) struct Saver {
 }
 
 impl Saver {
-    /// Damage fails only the IDs whose search meets it. Stopping would not help, since any other
-    /// worker would meet it too.
-    pub(super) async fn look_up_replies(
-        &self,
-        writer: &Writer,
-        mut asked: mpsc::UnboundedReceiver<ReplyLookup>,
-    ) {
-        let batches =
-            stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(TUNING.store.lookup_batch);
-        let logged = Mutex::new(BTreeSet::new());
-        let seek = async |batch: Vec<ReplyLookup>| {
-            let mut parts = vec![batch];
-            while let Some(mut part) = parts.pop() {
-                let found = self.retry.until_available(|| writer.look_up_replies(part.clone()));
-                let answers = match found.await {
-                    Ok(answers) => answers,
-                    Err(_) if part.len() > 1 => {
-                        parts.extend([part.split_off(part.len() / 2), part]);
-                        continue;
-                    }
-                    Err(damage) => {
-                        if logged.lock().insert(damage.to_string()) {
-                            tracing::error!(
-                                "an old ID gets `retry`, for want of its reply: {damage}"
-                            );
-                        }
-                        self.metrics.found_damage();
-                        part[0].is_damaged = true;
-                        part
-                    }
-                };
-                self.inbox.tell(Event::RepliesLookedUp { view: self.view.number, answers }).await;
-            }
-        };
-        batches.for_each_concurrent(TUNING.store.parallel_lookup_batches, &seek).await;
-    }
-
-    pub(super) async fn fetch(&self, writer: &Writer, mut asked: mpsc::UnboundedReceiver<Fetch>) {
-        let sceptical = writer.sceptical();
-        let fetch = async |Fetch { wanted, with_neighbours, is_essential }| {
-            let writer = if is_essential { &sceptical } else { writer };
-            let began = Instant::now();
-            let found =
-                self.retry.until_available(|| writer.fetch_value(&wanted, with_neighbours)).await;
-            let bytes = found.iter().flatten().map(Found::bytes).sum();
-            self.metrics.fetched(bytes, began.elapsed());
-            let (view, found) = (self.view.number, found.map_err(|damage| damage.to_string()));
-            self.inbox.tell(Event::Fetched { view, key: wanted.key, found }).await;
-        };
-        stream::poll_fn(|cx| asked.poll_recv(cx)).for_each_concurrent(None, &fetch).await;
-    }
-
     /// Checks this worker's segments round after round, at its share of the cluster's pace.
     pub(super) async fn scrub(&self, writer: &Writer) {
         let (tuning, workers) = (&TUNING.store, u32::from(self.view.placement.workers));

@@ -57,12 +57,12 @@ impl Running {
         let may_have_written = !status.shards.is_empty()
             || status.has_reply_lookups
             || self.admission.deferred + report.deferred + report.finished > 0
-            || !self.schedule.has_taken_any();
+            || epoch == self.first_epoch;
         let records = may_have_written
             && !self.admission.differs_from_log
             && epoch >= cx.settings.first_recorded_epoch;
         if let Some(cut_writer) = &mut self.cut_writer {
-            let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
+            let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: cx.history.home().clone() });
             cut_writer.draft(cx, epoch, status, &report, checkpoint, self.quiesced);
             if records {
                 cut_writer.await_outputs();
@@ -99,8 +99,13 @@ impl Running {
             let leeway = if status.full { Duration::ZERO } else { left };
             let purge_through = cx.history.leases.purge_through();
             let mut changes = cx.engine.checkpoint(epoch);
-            self.saving_again.add(parts.store.take_damaged(self.membership.view.number));
-            self.saving_again.add(status.lost.iter().copied());
+            if self.keeps_what_it_owns {
+                self.saving_again.add(parts.store.take_damaged(cx.history.home().number));
+                self.saving_again.add(status.lost.iter().copied());
+            }
+            if !self.saving_again.is_done() {
+                self.last_repair = self.last_repair.max(epoch);
+            }
             let piece_bytes = SAVE_AGAIN_BYTES.min(cx.settings.unsaved_bytes / 2);
             cx.engine.save_again(&mut self.saving_again, piece_bytes, &mut changes);
             self.schedule.bytes_in_flight = changes.iter().map(|(_, it)| it.bytes() as u64).sum();

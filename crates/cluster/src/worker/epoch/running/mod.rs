@@ -53,6 +53,11 @@ pub(crate) struct Running {
     cut_writer: Option<CutWriter>,
     schedule: CheckpointSchedule,
     saving_again: SavingAgain,
+    /// Only then can what the store has lost be saved again, since standbys lack large values and replies.
+    keeps_what_it_owns: bool,
+    /// The last epoch whose checkpoint saves some of that.
+    last_repair: Epoch,
+    first_epoch: Epoch,
     screening: Screening,
     pub(crate) recorder: Recorder,
     pub(crate) publisher: Publisher,
@@ -92,7 +97,10 @@ impl Running {
         replay: Duration,
     ) -> Self {
         assert_eq!(membership.epoch(), cx.history.last_epoch(), "a recovery missed the last cut");
-        carryover.meter.restart(cx);
+        let is_handover = cx.history.log().is_handed_over();
+        if !is_handover {
+            carryover.meter.restart(cx);
+        }
         cx.engine.forget_writes();
         membership.input_reader.note_stale(cx);
         let has_isolated_retries = cx.history.log().decisions().has_isolated_retries();
@@ -102,7 +110,10 @@ impl Running {
             } else {
                 TUNING.quarantine.very_long_replay
             };
-        let mut schedule = CheckpointSchedule::default();
+        let mut schedule = match is_handover {
+            true => cx.keeper.schedule(&cx.history, cx.now.elapsed),
+            false => CheckpointSchedule::default(),
+        };
         schedule.note_time(replay);
         Self {
             cut_writer: (membership.me == 0).then(|| CutWriter::new(cx)),
@@ -114,6 +125,9 @@ impl Running {
             ),
             publisher: Publisher::new(cx, membership.view.number, membership.epoch()),
             recorder: Recorder::new(cx, &membership.view, membership.me),
+            keeps_what_it_owns: membership.view.has_owners_of(cx.history.home()),
+            last_repair: 0,
+            first_epoch: membership.epoch() + 1,
             membership,
             schedule,
             saving_again: SavingAgain::default(),
@@ -123,6 +137,7 @@ impl Running {
                 cx.now.elapsed + replay * u32::from(is_at_risk),
                 deferred,
                 carryover,
+                cx.keeper.is_compaction_behind,
             ),
             last_start: cx.now.elapsed,
             last_finish: cx.now.elapsed,
@@ -141,8 +156,9 @@ impl Running {
         }
     }
 
-    pub(crate) fn saved(&mut self, epoch: Epoch) {
-        self.schedule.saved(epoch);
+    /// Whether it has begun to save something again, which no other owner could finish.
+    pub(crate) fn is_repairing(&self, cx: &Context) -> bool {
+        !self.saving_again.is_done() || self.last_repair > cx.history.base()
     }
 
     pub(crate) fn first_snapshot_unseen(&mut self) {
@@ -194,6 +210,9 @@ impl Running {
     pub(crate) fn advance(&mut self, cx: &mut Context, parts: &mut Parts) -> Result<Wake, Halt> {
         let queued = cx.effects.len();
         self.confirm(cx)?;
+        if let Some(epoch) = cx.keeper.reportable(self.cut_writer.is_some()) {
+            self.schedule.saved(epoch);
+        }
         self.publisher.advance(cx);
         if cx.effects.len() > queued {
             // Replies and events do not wait behind a step.

@@ -1,6 +1,7 @@
 //! What a worker does once the log has accepted an epoch's cut.
 
 use super::Running;
+use crate::worker::checkpoint::keeper::Keeper;
 use crate::worker::{Context, Effect, Halt, Observation};
 
 impl Running {
@@ -12,8 +13,14 @@ impl Running {
             assert!(self.membership.is_in(accepted.cut().view), "a phase outlived its view");
             let (outcome, finished, bytes) = self.unconfirmed.pop_front().expect("it has a front");
             self.unconfirmed_bytes -= bytes;
-            cx.effects.extend(outcome.confirm(accepted)?);
+            let released = outcome.confirm(accepted)?;
             self.publisher.confirm(accepted.cut().epoch);
+            for effect in released {
+                match effect {
+                    Effect::Save(snapshot) => Keeper::add_owned(cx, snapshot),
+                    effect => cx.effects.push_back(effect),
+                }
+            }
             let waited = cx.now.elapsed - finished;
             self.usual_wait = (self.usual_wait * 7 + waited) / 8;
             cx.effects.push_back(Effect::Observe(Observation::Confirmed { waited }));

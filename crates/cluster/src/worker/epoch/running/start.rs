@@ -100,7 +100,11 @@ impl Running {
         parts.steps.reads.epoch_begins();
         let (events, blocked_topics) = self.publisher.report(cx);
         let checkpoint = first && self.schedule.due(&cx.settings).is_some_and(|due| due <= now);
-        let lost = checkpoint.then(|| parts.store.take_unsaved(self.membership.view.number));
+        let lost = (checkpoint && self.keeps_what_it_owns)
+            .then(|| parts.store.take_unsaved(cx.history.home().number));
+        if lost.as_ref().is_some_and(|it| !it.is_empty()) {
+            self.last_repair = epoch;
+        }
         let status = EpochStatus {
             shards: self.membership.input_reader.give(epoch, &shards),
             may_write: parts.has_log_space(),
@@ -115,7 +119,7 @@ impl Running {
                 || self.schedule.would_free_memory(cx, parts.pressure),
             is_store_unsound: parts.store.has_failed(cx) || self.schedule.is_apart(),
             is_cut_off: parts.carryover.is_cut_off,
-            oldest_load: parts.oldest_load,
+            oldest_load: parts.oldest_load.into_iter().chain(cx.keeper.oldest_load(now)).min(),
             hands_over: first && parts.planned_view.as_ref().is_some_and(|it| it.wants_drain(now)),
             busy_permille: parts.carryover.meter.read(cx),
             unconfirmed: self.unconfirmed.len() as u64,
