@@ -197,7 +197,9 @@ impl Status {
             max_epochs_to_finish: cut.map_or(0, |cut| cut.max_epochs),
             busy_workers: cut.map_or(0.0, |cut| f64::from(cut.busy_permille) / 1000.0),
             workers: workers.filter(|worker| worker.partitions > 0).collect(),
-            members: view.zip(control.home()).map_or_else(Vec::new, |(view, home)| MemberStatus::all(view, home)),
+            members: view
+                .zip(control.home())
+                .map_or_else(Vec::new, |(view, home)| MemberStatus::all(view, home)),
         }
     }
 }

@@ -235,7 +235,9 @@ async fn main() -> Result<()> {
         store,
         view: View {
             standbys: Vec::new(),
-            follows_outage: false, teams: Vec::new(), second_standbys: Vec::new(),
+            follows_outage: false,
+            teams: Vec::new(),
+            second_standbys: Vec::new(),
             number: 1,
             members: vec![],
             placement: Placement::even(args.partitions, 1),

@@ -54,12 +54,19 @@ impl Reader {
     }
 
     /// As [`Writer::look_up_replies`].
-    pub async fn look_up_replies(&self, lookups: &[ReplyLookup]) -> Result<Vec<ReplyLookup>, Error> {
+    pub async fn look_up_replies(
+        &self,
+        lookups: &[ReplyLookup],
+    ) -> Result<Vec<ReplyLookup>, Error> {
         self.read(|writer| async move { writer.look_up_replies(lookups.to_vec()).await }).await
     }
 
     /// As [`Writer::fetch_value`].
-    pub async fn fetch_value(&self, wanted: &Absent, with_neighbours: bool) -> Result<Vec<Found>, Error> {
+    pub async fn fetch_value(
+        &self,
+        wanted: &Absent,
+        with_neighbours: bool,
+    ) -> Result<Vec<Found>, Error> {
         self.read(|writer| async move { writer.fetch_value(wanted, with_neighbours).await }).await
     }
 
@@ -88,7 +95,8 @@ impl Announced {
         if let Some((_, writer)) = opened.as_ref().filter(|(epoch, _)| *epoch >= checkpoint.epoch) {
             return Ok(writer.clone());
         }
-        let manifest = self.snapshots.through(Sceptical).inherit(checkpoint, &self.partitions).await?;
+        let manifest =
+            self.snapshots.through(Sceptical).inherit(checkpoint, &self.partitions).await?;
         let writer = self.snapshots.writer(&checkpoint.view, 0, manifest, checkpoint.epoch);
         Ok(opened.insert((checkpoint.epoch, writer)).1.clone())
     }

@@ -82,7 +82,13 @@ impl Snapshots {
     }
 
     /// `manifest` is as of the checkpoint at `epoch`.
-    pub(crate) fn writer(&self, view: &View, worker: WorkerIndex, manifest: Manifest, epoch: Epoch) -> Writer {
+    pub(crate) fn writer(
+        &self,
+        view: &View,
+        worker: WorkerIndex,
+        manifest: Manifest,
+        epoch: Epoch,
+    ) -> Writer {
         let manifest = Manifest { incarnation: incarnation(view, worker), ..manifest };
         let salt = Salt(view.secret.hash(&manifest.incarnation.unwrap_or(0).to_le_bytes()) as u32);
         self.value_indexes.keep_only(&manifest);

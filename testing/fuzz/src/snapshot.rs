@@ -42,7 +42,9 @@ fn view(number: u64) -> View {
         placement: Placement::even(1, 1),
         secret: Secret::PUBLIC,
         standbys: Vec::new(),
-        follows_outage: false, teams: Vec::new(), second_standbys: Vec::new(),
+        follows_outage: false,
+        teams: Vec::new(),
+        second_standbys: Vec::new(),
     }
 }
 

@@ -38,7 +38,9 @@ impl View {
             "a partition is placed outside its view"
         );
         assert!(
-            [&self.standbys, &self.second_standbys].iter().all(|it| [0, owners.len()].contains(&it.len())),
+            [&self.standbys, &self.second_standbys]
+                .iter()
+                .all(|it| [0, owners.len()].contains(&it.len())),
             "standbys are listed for other partitions"
         );
     }

@@ -13,8 +13,8 @@ use super::output::Output;
 use super::topics::{TopicChange, TopicLedger};
 use crate::time::{TimeConfirmation, TimeRecord};
 use crate::{
-    Cancellation, CrashReport, Drain, Handover, Intent, Lease, Quarantine, ScreenedBatch, SlowCall, Upgrade,
-    UpgradeRefusal, View, ViewNumber,
+    Cancellation, CrashReport, Drain, Handover, Intent, Lease, Quarantine, ScreenedBatch, SlowCall,
+    Upgrade, UpgradeRefusal, View, ViewNumber,
 };
 
 /// The definition of one epoch, written once it has run.

@@ -80,7 +80,16 @@ impl View {
         secret: Secret,
     ) -> Self {
         let (standbys, follows_outage, teams, second_standbys) = Default::default();
-        Self { number, members, placement, secret, standbys, follows_outage, teams, second_standbys }
+        Self {
+            number,
+            members,
+            placement,
+            secret,
+            standbys,
+            follows_outage,
+            teams,
+            second_standbys,
+        }
     }
 
     /// The version of the application that all its members run.
@@ -131,8 +140,9 @@ impl View {
 
     /// The members that should have a copy of a partition: its owner, and then its standbys.
     pub fn holders(&self, partition: PartitionId) -> impl Iterator<Item = WorkerIndex> + use<> {
-        let [owner, first, second] = [&self.placement.owners, &self.standbys, &self.second_standbys]
-            .map(|list| list.get(partition as usize).copied());
+        let [owner, first, second] =
+            [&self.placement.owners, &self.standbys, &self.second_standbys]
+                .map(|list| list.get(partition as usize).copied());
         let second = second.filter(|it| ![owner, first].contains(&Some(*it)));
         [owner, first.filter(|it| Some(*it) != owner), second].into_iter().flatten()
     }

@@ -89,7 +89,8 @@ impl Balance {
             |worker| among.iter().find(|it| it.incarnation == worker && health.holds(it, id));
         let (owner, standby) = (health.view?.owner_of(id)?, health.view?.standby_of(id));
         let reserves = self.reserves.range((id, 0)..=(id, u64::MAX)).filter_map(|it| holder(it.1));
-        let second = health.view?.holders(id).nth(2).and_then(|it| health.members.get(usize::from(it)));
+        let second =
+            health.view?.holders(id).nth(2).and_then(|it| health.members.get(usize::from(it)));
         let standby = standby.into_iter().chain(second).find_map(|it| holder(it.incarnation));
         standby.or_else(|| reserves.max_by_key(|it| it.distance_from(owner)))
     }

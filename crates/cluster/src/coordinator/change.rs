@@ -350,9 +350,8 @@ impl Coordinator {
 
     fn rebalance(&self, health: &ClusterHealth<'_>) -> Option<Change> {
         // A move discards the checkpoint in flight, and load may be uneven again before the next is stored.
-        let awaits_first_checkpoint =
-            !self.log.has_saved_home()
-                && health.heard.iter().any(|it| it.condition.checkpoint.is_some());
+        let awaits_first_checkpoint = !self.log.has_saved_home()
+            && health.heard.iter().any(|it| it.condition.checkpoint.is_some());
         let imbalance =
             self.balance.imbalance.filter(|_| self.is_settled() && !awaits_first_checkpoint)?;
         // A return to equal counts gains less.

@@ -31,7 +31,11 @@ pub(super) struct Echoes {
 
 impl Echoes {
     /// By member. There is none until every member has been measured.
-    pub(super) fn examine(&mut self, now: Duration, health: &ClusterHealth<'_>) -> Option<Vec<Lateness>> {
+    pub(super) fn examine(
+        &mut self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+    ) -> Option<Vec<Lateness>> {
         let elapsed = now - std::mem::replace(&mut self.updated, now);
         let weight = elapsed.div_duration_f32(elapsed + TUNING.detection.pulse);
         let round_trips = |member: &Member| {

@@ -134,7 +134,11 @@ impl HeartbeatTable {
     }
 
     /// `view` has all [members](crate::ControlLog::members), and `newest` those that own something.
-    pub(super) fn health<'a>(&'a self, view: Option<&'a View>, newest: Option<&'a View>) -> ClusterHealth<'a> {
+    pub(super) fn health<'a>(
+        &'a self,
+        view: Option<&'a View>,
+        newest: Option<&'a View>,
+    ) -> ClusterHealth<'a> {
         let number = view.map_or(0, |view| view.number);
         let members = view.map_or(&[][..], |view| &view.members);
         let (heard, mut spares): (Vec<_>, Vec<_>) =
@@ -154,7 +158,17 @@ impl HeartbeatTable {
             reports.entry(report.incarnation).or_default().push((&prober.member, report));
         }
         let version = view.map_or(0, View::version);
-        ClusterHealth { heartbeats: self, view, newest, number, version, members, heard, spares, reports }
+        ClusterHealth {
+            heartbeats: self,
+            view,
+            newest,
+            number,
+            version,
+            members,
+            heard,
+            spares,
+            reports,
+        }
     }
 }
 

@@ -184,7 +184,9 @@ impl Coordinator {
             }
             ControlRecord::Upgrade(upgrade) if is_live => return self.read_request(now, *upgrade),
             ControlRecord::Upgrade(_) => return,
-            ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.members.as_ref()),
+            ControlRecord::Intent(intent) => {
+                return self.moves.read(now, intent, self.members.as_ref());
+            }
             ControlRecord::View(view) => {
                 self.moves = Moves::default();
                 self.views_since_cut += 1;
@@ -297,9 +299,7 @@ impl Coordinator {
             (Reason::Eviction(_) | Reason::Relief(_) | Reason::Recall, Some(view)) => {
                 self.balance.swap(view, change.members.clone(), &health)
             }
-            (_, Some(view)) => {
-                self.balance.plan(view, change.members.clone(), &health)
-            }
+            (_, Some(view)) => self.balance.plan(view, change.members.clone(), &health),
         };
         let record = if change.reason.is_planned() {
             // Workers prepare for it as the owners of what they store.

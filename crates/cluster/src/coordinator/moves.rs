@@ -223,7 +223,8 @@ impl SeenIntent {
             }
         }
         for (id, second) in view.second_standbys.iter_mut().enumerate() {
-            if !takers.contains(second) || view.placement.owners[id] != planned.placement.owners[id] {
+            if !takers.contains(second) || view.placement.owners[id] != planned.placement.owners[id]
+            {
                 *second = view.placement.owners[id];
             }
         }

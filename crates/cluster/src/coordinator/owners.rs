@@ -51,7 +51,8 @@ impl Owners {
         let (home, newest) = health.view.zip(health.newest)?;
         let lateness = self.echoes.examine(now, health)?;
         let busy = log.last_cut()?.busy_permille as f32 / 1000.0;
-        let kept = TUNING.detection.calm.div_duration_f32(TUNING.detection.calm + now - self.peak.1);
+        let kept =
+            TUNING.detection.calm.div_duration_f32(TUNING.detection.calm + now - self.peak.1);
         self.peak = (busy.max(self.peak.0 * kept), now);
         let usual = median(lateness.iter().map(|it| Some(it.machine)))?;
         let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
@@ -71,7 +72,11 @@ impl Owners {
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
             None if health.is_at_home() && !is_anyone_late => return None,
-            None => Choice::new(health, home, newest, &lateness).improvement(busy, self.peak.0, usual)?,
+            None => Choice::new(health, home, newest, &lateness).improvement(
+                busy,
+                self.peak.0,
+                usual,
+            )?,
         };
         self.quiet_until = now + TUNING.views.proposal_timeout;
         let record = ControlRecord::Handover(Handover { number: newest.number + 1, owners });
@@ -80,16 +85,32 @@ impl Owners {
 }
 
 /// Why every member should own what it stores, however late it is.
-fn why_home(health: &ClusterHealth<'_>, log: &ControlLog, has_plan: bool, is_calm: bool) -> Option<&'static str> {
+fn why_home(
+    health: &ClusterHealth<'_>,
+    log: &ControlLog,
+    has_plan: bool,
+    is_calm: bool,
+) -> Option<&'static str> {
     let conditions = || health.heard.iter().map(|it| (it.member.machine(), it.condition));
     let doubters = BTreeSet::from_iter(conditions().filter(|it| it.1.doubts_time).map(|it| it.0));
     let quarantine = log.quarantine();
     let reasons = [
         (has_plan, "partitions are about to move"),
-        (conditions().any(|(_, it)| it.needs_its_share || it.misses_checkpoint), "a member has trouble with the store"),
-        (2 * doubters.len() >= health.view?.machines().into() || log.time().standstill.is_some(), "all clocks must vote on the time"),
+        (
+            conditions().any(|(_, it)| it.needs_its_share || it.misses_checkpoint),
+            "a member has trouble with the store",
+        ),
+        (
+            2 * doubters.len() >= health.view?.machines().into() || log.time().standstill.is_some(),
+            "all clocks must vote on the time",
+        ),
         // Every view begins the search again.
-        (quarantine.streak.screens() || quarantine.screens_some() || log.decisions().has_isolated_retries(), "some input may be harming workers"),
+        (
+            quarantine.streak.screens()
+                || quarantine.screens_some()
+                || log.decisions().has_isolated_retries(),
+            "some input may be harming workers",
+        ),
         (is_calm, "nobody is late any more"),
     ];
     reasons.into_iter().find_map(|(applies, why)| applies.then_some(why))
@@ -123,9 +144,15 @@ struct Choice<'a> {
 }
 
 impl<'a> Choice<'a> {
-    fn new(health: &ClusterHealth<'_>, home: &'a View, newest: &View, lateness: &'a [Lateness]) -> Self {
+    fn new(
+        health: &ClusterHealth<'_>,
+        home: &'a View,
+        newest: &View,
+        lateness: &'a [Lateness],
+    ) -> Self {
         let places = Vec::from_iter(newest.members.iter().filter_map(|it| home.index_of(it)));
-        let present = Vec::from_iter(newest.placement.owners.iter().map(|it| places[usize::from(*it)]));
+        let present =
+            Vec::from_iter(newest.placement.owners.iter().map(|it| places[usize::from(*it)]));
         let ready = Vec::from_iter(home.members.iter().map(|it| is_ready(health, it)));
         let holders = home.partitions().zip(&present).map(|(id, owner)| {
             let holds = |at: usize| ready[at] && health.holds(&home.members[at], id);
@@ -139,13 +166,18 @@ impl<'a> Choice<'a> {
     fn improvement(&self, busy: f32, peak: f32, usual: f32) -> Option<(Vec<WorkerIndex>, Reason)> {
         let best = self.best(peak, usual);
         let limit = TUNING.placement.busy as f32;
-        if busy * self.largest_share(&self.present) > limit && self.largest_share(&best) < self.largest_share(&self.present) {
+        if busy * self.largest_share(&self.present) > limit
+            && self.largest_share(&best) < self.largest_share(&self.present)
+        {
             return Some((best, Reason::Load));
         }
         let of = |owner: &WorkerIndex| self.lateness[usize::from(*owner)].worst();
         let latest = best.iter().map(of).fold(usual / FACTOR, f32::max);
-        let late = BTreeSet::from_iter(self.present.iter().filter(|it| is_clearly_later(of(it), latest)));
-        let names = late.iter().map(|it| format!("{} ({:.1} ms)", self.members[usize::from(**it)].name, of(it) * 1e3));
+        let late =
+            BTreeSet::from_iter(self.present.iter().filter(|it| is_clearly_later(of(it), latest)));
+        let names = late
+            .iter()
+            .map(|it| format!("{} ({:.1} ms)", self.members[usize::from(**it)].name, of(it) * 1e3));
         (!late.is_empty()).then(|| (best, Reason::Lateness(names.collect())))
     }
 

@@ -238,7 +238,8 @@ impl Worker {
             memory_bytes: self.context.settings.memory_bytes as u64,
             misses_checkpoint: activity == Activity::Running
                 && self.store.knows_of_loss(&self.context),
-            is_anyone_cut_off: matches!(self.phase, Phase::Running(_)) && self.carryover.is_anyone_cut_off,
+            is_anyone_cut_off: matches!(self.phase, Phase::Running(_))
+                && self.carryover.is_anyone_cut_off,
             needs_its_share: self.needs_its_share(),
             doubts_time: self.steps.clock.doubts_time(self.context.now),
             wait: self.wait().unwrap_or_default(),
@@ -466,7 +467,9 @@ impl Worker {
             }
             Phase::StandingBy => {
                 let (report, wake) = Keeper::report(cx, self.replicas.loads_from());
-                if let Some((report, me)) = report.zip(cx.history.home().index_of(&cx.identity.member)) {
+                if let Some((report, me)) =
+                    report.zip(cx.history.home().index_of(&cx.identity.member))
+                {
                     self.relay.report(cx, me, report);
                 }
                 let audit = self.store.advance(cx);

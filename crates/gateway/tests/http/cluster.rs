@@ -263,7 +263,9 @@ impl Cluster {
                 placement,
                 secret: Secret::new(state.secret),
                 standbys: Vec::new(),
-                follows_outage: false, teams: Vec::new(), second_standbys: Vec::new(),
+                follows_outage: false,
+                teams: Vec::new(),
+                second_standbys: Vec::new(),
             };
             state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);

@@ -449,7 +449,9 @@ mod tests {
             placement,
             secret: Secret::PUBLIC,
             standbys: Vec::new(),
-            follows_outage: false, teams: Vec::new(), second_standbys: Vec::new(),
+            follows_outage: false,
+            teams: Vec::new(),
+            second_standbys: Vec::new(),
         };
         let point = RestorePoint::new(&Checkpoint { epoch: 5, view }, 0, Default::default());
         let mut control = ControlLog::default();

@@ -72,7 +72,9 @@ impl Cluster {
             store,
             view: View {
                 standbys: Vec::new(),
-                follows_outage: false, teams: Vec::new(), second_standbys: Vec::new(),
+                follows_outage: false,
+                teams: Vec::new(),
+                second_standbys: Vec::new(),
                 number: 0,
                 members: Vec::new(),
                 placement: placement.clone(),

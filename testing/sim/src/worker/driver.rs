@@ -255,7 +255,9 @@ impl Driver {
                 self.store_tasks.leave_view();
             }
             Effect::CloseSnapshots => self.store_tasks.close(),
-            Effect::ReadSnapshots { view, newest, partitions } => self.store_tasks.read(host, view, newest, partitions),
+            Effect::ReadSnapshots { view, newest, partitions } => {
+                self.store_tasks.read(host, view, newest, partitions)
+            }
             Effect::TrimLogs { control, shards } => host.trim_logs(control, shards),
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
             Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),

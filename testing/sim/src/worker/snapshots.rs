@@ -267,7 +267,13 @@ impl StoreTasks {
         }
     }
 
-    pub(super) fn read(&mut self, host: &Host, view: ViewNumber, newest: Checkpoint, partitions: Vec<PartitionId>) {
+    pub(super) fn read(
+        &mut self,
+        host: &Host,
+        view: ViewNumber,
+        newest: Checkpoint,
+        partitions: Vec<PartitionId>,
+    ) {
         if let Some(reader) = &self.reader {
             return reader.follow(newest);
         }
@@ -337,8 +343,7 @@ async fn look_up_replies(
     while let Some(lookups) = asked.next().await {
         let reader = reader.clone();
         host.spawn(&scope, async move |host| {
-            let found =
-                persist(&host, async || reader.look_up_replies(&lookups).await).await;
+            let found = persist(&host, async || reader.look_up_replies(&lookups).await).await;
             let told = found.map(|answers| {
                 if answers.iter().any(|answer| answer.reply.is_some()) {
                     host.world.count("old replies found in the store");

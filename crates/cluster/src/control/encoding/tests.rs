@@ -131,7 +131,7 @@ fn a_new_cut_follows_an_old_one() {
     let old = ControlRecord::decode(&sealed([vec![2, 1], old_cut(0)].concat())).unwrap();
     let ControlRecord::Cut(cut) = &old else { panic!("no cut") };
     let view = cut.checkpoint.clone().unwrap().view;
-    let mut log = ControlLog { view: Some(view.clone()), ..ControlLog::default() };
+    let mut log = ControlLog { home: Some(view.clone()), ..ControlLog::default() };
     log.take_cut(0, cut);
     let stored = |record: ControlRecord| ControlRecord::decode(&record.encode()).unwrap();
     let next = |previous| stored(ControlRecord::Cut(Cut { view: 4, previous, ..Cut::default() }));

@@ -46,7 +46,11 @@ pub fn next_view(
         None => {
             arrange(&mut members, &[]);
             let placement = Placement::even(partitions, members.len() as u16);
-            with_standbys(None, View::without_standbys(1, members, placement, secret), Keep::FairShares)
+            with_standbys(
+                None,
+                View::without_standbys(1, members, placement, secret),
+                Keep::FairShares,
+            )
         }
     }
 }

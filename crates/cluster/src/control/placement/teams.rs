@@ -43,7 +43,8 @@ pub(super) fn place(previous: Option<&View>, view: &mut View, keep: Keep<'_>) ->
         let (team, machine, seat) = seats[usize::from(owner)];
         let (team, turn) = (&teams[team], &mut turns[usize::from(owner)]);
         *turn += 1;
-        let held = Vec::from_iter(holders(previous, keep, id).filter_map(|it| index.get(&it).copied()));
+        let held =
+            Vec::from_iter(holders(previous, keep, id).filter_map(|it| index.get(&it).copied()));
         let on = |other: &Machine<'_>| {
             // A larger machine has several workers for each of the owner's.
             let size = team[machine].workers.len();
@@ -54,11 +55,13 @@ pub(super) fn place(previous: Option<&View>, view: &mut View, keep: Keep<'_>) ->
         };
         // The others take turns, so that they share a lost machine's partitions.
         let others = (0..team.len() - 1).map(|nth| 1 + (nth + *turn) % (team.len() - 1));
-        let mut others = Vec::from_iter(others.map(|step| on(&team[(machine + step) % team.len()])));
+        let mut others =
+            Vec::from_iter(others.map(|step| on(&team[(machine + step) % team.len()])));
         let mut zones = vec![team[machine].zone];
         [(); 2].map(|()| {
             let zone = |it: WorkerIndex| view.members[usize::from(it)].zone.as_deref();
-            let cost = |at: &usize| (zones.contains(&zone(others[*at])), !held.contains(&others[*at]));
+            let cost =
+                |at: &usize| (zones.contains(&zone(others[*at])), !held.contains(&others[*at]));
             let Some(best) = (0..others.len()).min_by_key(cost) else { return owner };
             zones.push(zone(others[best]));
             others.remove(best)
@@ -73,7 +76,11 @@ pub(super) fn place(previous: Option<&View>, view: &mut View, keep: Keep<'_>) ->
 fn holders(previous: Option<&View>, keep: Keep<'_>, id: PartitionId) -> impl Iterator<Item = u64> {
     let claim = if let Keep::All(claims) = keep { claims.get(&id).copied() } else { None };
     let of = move |view: &View| {
-        Vec::from_iter(view.holders(id).filter_map(|it| view.members.get(usize::from(it))).map(|it| it.incarnation))
+        Vec::from_iter(
+            view.holders(id)
+                .filter_map(|it| view.members.get(usize::from(it)))
+                .map(|it| it.incarnation),
+        )
     };
     claim.into_iter().chain(previous.into_iter().flat_map(of))
 }
@@ -119,7 +126,9 @@ fn form<'a>(previous: Option<&View>, members: &'a [Member]) -> Vec<Vec<Machine<'
         (0..TEAM_SIZE).for_each(|_| take(&mut free, &mut team));
         teams.push(team);
     }
-    while let Some(smallest) = teams.iter_mut().min_by_key(|it| it.len()).filter(|_| !free.is_empty()) {
+    while let Some(smallest) =
+        teams.iter_mut().min_by_key(|it| it.len()).filter(|_| !free.is_empty())
+    {
         take(&mut free, smallest);
     }
     teams

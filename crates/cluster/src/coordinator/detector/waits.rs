@@ -89,12 +89,16 @@ impl Waits {
         let (mut links, place_of) = (BTreeSet::new(), |index| health.place_of(index));
         for (&waiter, entry) in heard.iter().filter(|(_, it)| it.has_long_waited(now)) {
             let peers = match entry.heartbeat.condition.wait {
-                Wait::Frames { at, from } => Vec::from_iter(from.into_iter().filter_map(place_of).filter(|peer| {
-                    // An idle peer would have begun the step, had it received a frame.
-                    let peer = heard.get(peer).map(|it| it.heartbeat.condition);
-                    peer.is_some_and(|it| it.sent >= Some(at) || it.wait == Wait::Nothing)
-                })),
-                Wait::Report { from, .. } => Vec::from_iter(place_of(from).filter(|it| !is_recording(*it))),
+                Wait::Frames { at, from } => {
+                    Vec::from_iter(from.into_iter().filter_map(place_of).filter(|peer| {
+                        // An idle peer would have begun the step, had it received a frame.
+                        let peer = heard.get(peer).map(|it| it.heartbeat.condition);
+                        peer.is_some_and(|it| it.sent >= Some(at) || it.wait == Wait::Nothing)
+                    }))
+                }
+                Wait::Report { from, .. } => {
+                    Vec::from_iter(place_of(from).filter(|it| !is_recording(*it)))
+                }
                 _ => continue,
             };
             let peers = peers.into_iter().filter(|it| heard.contains_key(it));

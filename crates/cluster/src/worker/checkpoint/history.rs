@@ -11,8 +11,8 @@ use crate::control::lease::Leases;
 use crate::control::output::Location;
 use crate::worker::{Halt, Settings};
 use crate::{
-    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Member, Seal, UnreadableRecord, View,
-    ViewNumber,
+    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Member, Seal, UnreadableRecord,
+    View, ViewNumber,
 };
 
 #[derive(Default)]

@@ -165,7 +165,10 @@ impl Keeper {
     }
 
     /// What a member that owns nothing should tell worker 0 now. It is repeated, since a message may be lost.
-    pub(crate) fn report(cx: &mut Context, oldest_load: Option<Epoch>) -> (Option<KeeperReport>, Wake) {
+    pub(crate) fn report(
+        cx: &mut Context,
+        oldest_load: Option<Epoch>,
+    ) -> (Option<KeeperReport>, Wake) {
         let (now, keeper) = (cx.now.elapsed, &mut cx.keeper);
         let saved = keeper.part().filter(|it| it.is_saved).map(|it| it.epoch);
         let report = KeeperReport { saved, oldest_load };

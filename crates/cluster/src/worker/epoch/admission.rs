@@ -53,7 +53,12 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub(super) fn new(began: Duration, deferred: u64, carryover: &Carryover, is_compaction_behind: bool) -> Self {
+    pub(super) fn new(
+        began: Duration,
+        deferred: u64,
+        carryover: &Carryover,
+        is_compaction_behind: bool,
+    ) -> Self {
         let anyone_full = carryover.is_store_short;
         Self { began, deferred, anyone_full, is_compaction_behind, ..Self::default() }
     }

@@ -205,7 +205,8 @@ impl Replica {
                 standby.release(announced.epoch);
             }
         }
-        let changes = last.takes_checkpoint.then(|| standby.checkpoint(last.epoch, last.stamp.time))?;
+        let changes =
+            last.takes_checkpoint.then(|| standby.checkpoint(last.epoch, last.stamp.time))?;
         cx.keeper.add(last.epoch, standby.partition(), &changes, &mut cx.effects);
         Some(changes)
     }

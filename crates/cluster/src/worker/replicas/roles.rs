@@ -114,9 +114,8 @@ impl Replicas {
         }
 
         let home = cx.history.home();
-        let is_third_copy = |id: PartitionId| {
-            home.index_of(me).is_some() && home.standby_of(id) != Some(me)
-        };
+        let is_third_copy =
+            |id: PartitionId| home.index_of(me).is_some() && home.standby_of(id) != Some(me);
         let mut standbys = match home.index_of(me) {
             Some(_) => cx.history.standbys_of(me),
             None => all_held().filter(|_| cx.is_clusters_version()).collect(),

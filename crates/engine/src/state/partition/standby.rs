@@ -27,7 +27,12 @@ impl Standby {
         Self { partition }
     }
 
-    pub(crate) fn into_owned(mut self, checkpoint: Epoch, in_flight: Option<Epoch>, epoch: Epoch) -> Partition {
+    pub(crate) fn into_owned(
+        mut self,
+        checkpoint: Epoch,
+        in_flight: Option<Epoch>,
+        epoch: Epoch,
+    ) -> Partition {
         // Before a replay, it has not passed the cut that announces the checkpoint.
         if self.partition.undo[0].epoch < checkpoint {
             self.release(checkpoint);

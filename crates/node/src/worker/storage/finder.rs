@@ -28,7 +28,12 @@ pub(super) type Questions = (mpsc::UnboundedReceiver<ReplyLookup>, mpsc::Unbound
 
 impl Finder {
     /// Answers until nobody can ask any more. `essential` reads the values whose loss would stop the worker.
-    pub(super) async fn answer(self, usual: &Reader, essential: &Reader, (lookups, fetches): Questions) {
+    pub(super) async fn answer(
+        self,
+        usual: &Reader,
+        essential: &Reader,
+        (lookups, fetches): Questions,
+    ) {
         tokio::join!(self.look_up_replies(usual, lookups), self.fetch([usual, essential], fetches));
     }
 

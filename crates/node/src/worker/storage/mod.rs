@@ -202,20 +202,28 @@ impl Storage {
 
     /// Sends all further lookups and fetches to the finder that it returns.
     fn finder(&mut self, view: ViewNumber) -> (Finder, Questions) {
-        let ((lookups, asked), (fetches, wanted)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let ((lookups, asked), (fetches, wanted)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         (self.lookups, self.fetches) = (Some(lookups), Some(fetches));
         let (metrics, inbox) = (self.metrics.clone(), self.inbox.clone());
         (Finder { view, retry: self.retry, metrics, inbox }, (asked, wanted))
     }
 
-    pub(super) fn read(&mut self, view: ViewNumber, newest: Checkpoint, partitions: Vec<PartitionId>) {
+    pub(super) fn read(
+        &mut self,
+        view: ViewNumber,
+        newest: Checkpoint,
+        partitions: Vec<PartitionId>,
+    ) {
         if let Some((reader, _)) = &self.reader {
             return reader.follow(newest);
         }
-        let (reader, (finder, questions)) = (self.snapshots.snapshots.reader(newest, partitions), self.finder(view));
+        let (reader, (finder, questions)) =
+            (self.snapshots.snapshots.reader(newest, partitions), self.finder(view));
         let usual = reader.clone();
         // No call is replayed after a handover, so none of its values is essential.
-        let task = self.inbox.spawn(|_| async move { finder.answer(&usual, &usual, questions).await });
+        let task =
+            self.inbox.spawn(|_| async move { finder.answer(&usual, &usual, questions).await });
         self.reader = Some((reader, task));
     }
 

@@ -62,7 +62,8 @@ impl Running {
             && !self.admission.differs_from_log
             && epoch >= cx.settings.first_recorded_epoch;
         if let Some(cut_writer) = &mut self.cut_writer {
-            let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: cx.history.home().clone() });
+            let checkpoint =
+                completed.map(|epoch| Checkpoint { epoch, view: cx.history.home().clone() });
             cut_writer.draft(cx, epoch, status, &report, checkpoint, self.quiesced);
             if records {
                 cut_writer.await_outputs();
