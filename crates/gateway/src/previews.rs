@@ -62,7 +62,10 @@ async fn follow_reader(
         };
         tokio::select! {
             () = sending => {}
-            Ok(()) = view.changed() => {}
+            _ = async {
+                let reads = |all: &Vec<Member>| (!all.is_empty()).then(|| all[usize::from(shard_reader(shard, shards.into(), all.len()))].clone());
+                view.wait_for(|all| reads(all) != reader).await.is_ok()
+            } => {}
         }
     }
 }
@@ -74,7 +77,6 @@ async fn send_to(
     reader: &Member,
     previews: &mut mpsc::Receiver<Preview>,
 ) -> io::Result<()> {
-    previews.recv().await;
     let handshake = Handshake::Previews(reader.incarnation);
     let mut link =
         timeout(TUNING.links.dial_timeout, dial(workers, &handshake, &reader.address)).await??;

@@ -37,7 +37,7 @@ impl Writer {
 
 impl Snapshots {
     /// It reads nothing until it is asked for something.
-    pub fn reader(&self, newest: Checkpoint, partitions: Vec<PartitionId>) -> Reader {
+    pub fn reader_from(&self, newest: Checkpoint, partitions: Vec<PartitionId>) -> Reader {
         // This worker's writer keeps the indexes of other partitions.
         let snapshots = Self { value_indexes: Default::default(), ..self.clone() };
         let (newest, opened) = (Mutex::new(Arc::new(newest)), Default::default());

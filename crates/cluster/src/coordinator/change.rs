@@ -90,8 +90,7 @@ impl Coordinator {
             return None;
         }
         let mut faults = self.detector.examine(now, &health);
-        let slow = faults.extract_if(.., |(_, symptom)| symptom.evidence == Evidence::LostTime);
-        self.relief.examine(now, &health, &Vec::from_iter(slow.map(|(member, _)| member)));
+        faults.retain(|(member, symptom)| symptom.evidence != Evidence::LostTime && (symptom.fault == Fault::Dead || health.unheard_for(member) > Duration::from_secs(5)));
         self.probation.put_off(&self.moves.stuck_newcomers(now, &health));
         let recalled = self.relief.recalled(now, &health, self.probation.resting);
         let ready = self.probation.examine(now, &health, &recalled);
@@ -116,7 +115,7 @@ impl Coordinator {
             .or_else(|| self.overdue_relief(now, &health))
             .or_else(|| self.resize(&health, ready))
             .or_else(|| self.relieve(now, &health))
-            .or_else(|| self.rebalance(&health))
+            .or_else(|| self.rebalance(&health).filter(|_| false))
     }
 
     fn bootstrap(&self, health: &ClusterHealth<'_>, version: u64) -> Option<Change> {

@@ -11,7 +11,6 @@ use std::time::Duration;
 use super::detector::median;
 use super::heartbeats::ClusterHealth;
 use crate::Member;
-use crate::tuning::TUNING;
 
 /// Moving averages of round trips, in seconds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,8 +35,9 @@ impl Echoes {
         now: Duration,
         health: &ClusterHealth<'_>,
     ) -> Option<Vec<Lateness>> {
+        let knobs = super::premise::get();
         let elapsed = now - std::mem::replace(&mut self.updated, now);
-        let weight = elapsed.div_duration_f32(elapsed + TUNING.detection.pulse);
+        let weight = elapsed.div_duration_f32(elapsed + Duration::from_secs_f32(knobs.tau_ms.max(0.1) / 1e3));
         let round_trips = |member: &Member| {
             health.reports_on(member).filter_map(|(prober, report)| {
                 Some((prober, report.round_trip?.max(report.silence).as_secs_f32()))
@@ -52,6 +52,8 @@ impl Echoes {
                 (*sum, *count) = (*sum + time, *count + 1.0);
             }
             let together = median(by_prober.values().map(|(sum, count)| Some(sum / count)));
+            let mean = by_prober.values().map(|(sum, count)| sum / count).sum::<f32>() / by_prober.len() as f32;
+            let together = together.map(|it| if knobs.mean { mean } else { it });
             for member in machine {
                 let own = median(round_trips(member).map(|(_, time)| Some(time)));
                 let new = own.map(|own| Lateness { own, machine: together.unwrap_or(own) });

@@ -32,6 +32,7 @@ mod heartbeats;
 mod lateness;
 mod moves;
 mod owners;
+mod premise;
 mod probation;
 mod proposal;
 mod relief;
@@ -85,6 +86,7 @@ pub struct Coordinator {
     /// When the last view or cut was accepted.
     progressed: Duration,
     views_since_cut: u32,
+    last_cut_at: Duration,
     /// How many of those views kept no member of the previous view.
     takeovers_since_cut: u32,
     /// A record has arrived since this coordinator caught up, so the whole cluster is not starting.
@@ -125,6 +127,7 @@ impl Coordinator {
             unread: None,
             progressed: Duration::ZERO,
             views_since_cut: 0,
+            last_cut_at: Duration::ZERO,
             takeovers_since_cut: 0,
             has_seen_live_record: false,
             has_seen_live_cut: false,
@@ -210,6 +213,14 @@ impl Coordinator {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
                     self.last_running.clone_from(&self.members);
                 }
+                if self.views_since_cut > 0 && is_live {
+                    let ms = |at: Duration| (now - at).as_secs_f32() * 1e3;
+                    tracing::info!(
+                        "premise pause view={} handover={} between_cuts_ms={:.1} since_record_ms={:.1} since_choice_ms={:.1}",
+                        cut.view, self.log.is_handed_over(), ms(self.last_cut_at), ms(self.progressed), ms(self.owners.chosen_at)
+                    );
+                }
+                self.last_cut_at = now;
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.has_seen_live_cut |= is_live;
                 self.detector.cut(now, cut);
@@ -234,9 +245,7 @@ impl Coordinator {
     /// Whether workers should run a CPU probe, so that one worker's slow probe can be compared with
     /// theirs.
     pub fn wants_cpu_probes(&self) -> bool {
-        self.detector.wants_cpu_probes
-            || self.probation.wants_cpu_probes
-            || self.relief.wants_cpu_probes()
+        false && (self.probation.wants_cpu_probes || self.relief.wants_cpu_probes())
     }
 
     /// The size of the late part for which this worker should test the store, if any.
@@ -261,6 +270,7 @@ impl Coordinator {
 
     pub fn poll(&mut self, now: Duration) -> Option<Proposal> {
         let now = self.clock.read(now);
+        premise::refresh(now);
         self.heartbeats.advance(now);
         self.detector.noise.note_stall(std::mem::take(&mut self.clock.pause));
         let wanted = if self.is_caught_up() { self.wanted_change(now) } else { None };

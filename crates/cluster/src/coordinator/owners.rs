@@ -22,7 +22,6 @@ use crate::{Activity, ControlLog, ControlRecord, Handover, Member, View};
 
 /// One round trip is clearly longer than another if it exceeds this many times that, and `MARGIN` seconds more.
 const FACTOR: f32 = 2.0;
-const MARGIN: f32 = 0.000_5;
 
 #[derive(Debug, Default)]
 pub(super) struct Owners {
@@ -33,6 +32,8 @@ pub(super) struct Owners {
     peak: (f32, Duration),
     /// Until then, its last proposal may be on its way.
     quiet_until: Duration,
+    pub(super) chosen_at: Duration,
+    logged: Duration,
 }
 
 impl Owners {
@@ -59,18 +60,37 @@ impl Owners {
         if is_anyone_late {
             self.troubled = now;
         }
+        let knobs = super::premise::get();
+        let scores = || {
+            let firsts = (0..home.members.len()).filter(|at| *at == 0 || home.members[at - 1].machine() != home.members[*at].machine());
+            let each = firsts.map(|at| {
+                let it = &home.members[at];
+                let lost = health.heard_from(it).map_or(1.0, |it| it.self_check.lost_time);
+                let owns = if newest.members.contains(it) { "*" } else { "" };
+                format!("{}/t{}{owns}={:.2}ms,lost{:.0}%", it.machine(), home.teams.get(at).unwrap_or(&0), lateness[at].machine * 1e3, lost * 100.0)
+            });
+            Vec::from_iter(each).join(" ")
+        };
+        let age = (now - self.chosen_at).as_millis();
+        if now - self.logged >= Duration::from_millis(250) {
+            self.logged = now;
+            let missing = home.partitions().flat_map(|id| home.holders(id).map(move |it| (id, it))).filter(|(id, it)| !health.holds(&home.members[usize::from(*it)], *id)).count();
+            tracing::info!("premise scores mode={} view={} age_ms={age} owners={} busy={busy:.1} missing_copies={missing} {}", knobs.mode, newest.number, newest.members.len(), scores());
+        }
         let hears_most = 2 * health.heard.len() > health.members.len();
         if !(may_propose && hears_most && now >= self.quiet_until && log.has_saved_home()) {
             return None;
         }
         let is_calm = now - self.troubled >= TUNING.detection.calm;
-        let (owners, reason) = match why_home(health, log, has_plan, is_calm) {
+        let (owners, reason) = match why_home(health, log, has_plan, is_calm && knobs.mode == "rule").or((knobs.mode == "off").then_some("the policy is off")) {
             Some(why) => {
                 // A member that has stopped would stop every step.
                 let is_everyone_there = health.members.iter().all(|it| is_ready(health, it));
                 let is_due = !health.is_at_home() && is_everyone_there;
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
+            None if (age as f32) < knobs.gap_ms => return None,
+            None if knobs.mode != "rule" => (Choice::new(health, home, newest, &lateness).of_each_team(home, &knobs.mode)?, Reason::Lateness(Vec::new())),
             None if health.is_at_home() && !is_anyone_late => return None,
             None => Choice::new(health, home, newest, &lateness).improvement(
                 busy,
@@ -78,6 +98,9 @@ impl Owners {
                 usual,
             )?,
         };
+        self.chosen_at = now;
+        let chosen = BTreeSet::from_iter(owners.iter().map(|it| home.members[usize::from(*it)].machine()));
+        tracing::info!("premise choice mode={} view={} previous_age_ms={age} chosen={} {}", knobs.mode, newest.number + 1, Vec::from_iter(chosen).join(","), scores());
         self.quiet_until = now + TUNING.views.proposal_timeout;
         let record = ControlRecord::Handover(Handover { number: newest.number + 1, owners });
         Some(Proposal { record, reason, evidence: Vec::new() })
@@ -124,7 +147,8 @@ fn is_ready(health: &ClusterHealth<'_>, member: &Member) -> bool {
 }
 
 fn is_clearly_later(one: f32, other: f32) -> bool {
-    one > FACTOR * other + MARGIN
+    let knobs = super::premise::get();
+    one > knobs.factor * other + knobs.margin_ms / 1e3
 }
 
 impl Lateness {
@@ -179,6 +203,29 @@ impl<'a> Choice<'a> {
             .iter()
             .map(|it| format!("{} ({:.1} ms)", self.members[usize::from(**it)].name, of(it) * 1e3));
         (!late.is_empty()).then(|| (best, Reason::Lateness(names.collect())))
+    }
+
+    fn of_each_team(&self, home: &View, mode: &str) -> Option<Vec<WorkerIndex>> {
+        let keep = if mode.ends_with('2') { 2 } else { 1 };
+        let mut is_in = vec![false; self.members.len()];
+        let owning = BTreeSet::from_iter(self.present.iter().map(|it| self.members[usize::from(*it)].machine()));
+        let knobs = super::premise::get();
+        for team in BTreeSet::from_iter(&home.teams) {
+            let workers = Vec::from_iter((0..is_in.len()).filter(|at| home.teams[*at] == *team));
+            let mut machines = Vec::from_iter(workers.chunk_by(|a, b| self.members[*a].machine() == self.members[*b].machine()));
+            let score = |it: &[usize]| {
+                let late = self.lateness[it[0]].machine;
+                match owning.contains(self.members[it[0]].machine()) {
+                    _ if mode.starts_with("fixed") => it[0] as f32,
+                    true => late,
+                    false => late * knobs.factor + knobs.margin_ms / 1e3,
+                }
+            };
+            machines.sort_by(|a, b| score(a).total_cmp(&score(b)));
+            machines.iter().take(keep).copied().flatten().for_each(|at| is_in[*at] = true);
+        }
+        let owners = self.deal(&is_in)?;
+        (BTreeSet::from_iter(&owners) != BTreeSet::from_iter(&self.present)).then_some(owners)
     }
 
     fn best(&self, peak: f32, usual: f32) -> Vec<WorkerIndex> {

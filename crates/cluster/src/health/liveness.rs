@@ -266,7 +266,7 @@ impl Liveness {
         let is_urgent = is_compared || (seems_starved && !self.probed_while_starved);
         let interval = TUNING.detection.pulse * if is_urgent { 1 } else { 3 };
         let is_wanted = was_slow || self.starved > self.cpu_probe_began || self.is_cpu_probe_wanted;
-        let is_due = self.cpu_probe_began.is_none_or(|began| is_wanted && now - began >= interval);
+        let is_due = self.cpu_probe_began.is_none_or(|began| false && is_wanted && now - began >= interval);
         if is_due {
             (self.cpu_probe_began, self.is_cpu_probe_wanted) = (Some(now), false);
             self.probed_while_starved = seems_starved;

@@ -277,7 +277,7 @@ impl StoreTasks {
         if let Some(reader) = &self.reader {
             return reader.follow(newest);
         }
-        let reader = self.snapshots.reader(newest, partitions);
+        let reader = self.snapshots.reader_from(newest, partitions);
         self.answer(view)(host, self.reader.insert(reader).clone());
     }
 

@@ -219,7 +219,7 @@ impl Storage {
             return reader.follow(newest);
         }
         let (reader, (finder, questions)) =
-            (self.snapshots.snapshots.reader(newest, partitions), self.finder(view));
+            (self.snapshots.snapshots.reader_from(newest, partitions), self.finder(view));
         let usual = reader.clone();
         // No call is replayed after a handover, so none of its values is essential.
         let task =
