@@ -53,6 +53,8 @@ pub struct Census {
     /// From all workers together.
     pub crossings_a_step: f64,
     pub reply_frames_an_epoch: f64,
+    /// How many workers sent replies to gateways.
+    pub repliers: usize,
     pub pings_a_heartbeat: f64,
 }
 
@@ -101,6 +103,7 @@ async fn take(world: Rc<World>, found: Rc<Cell<Census>>) {
         frames_a_step: most(|it| (it.frames, it.steps)),
         crossings_a_step: f64::from(crossings) / f64::from(traffic[0].steps),
         reply_frames_an_epoch: most(|it| (it.reply_frames, it.epochs)),
+        repliers: traffic.iter().filter(|it| it.reply_frames > 0).count(),
         pings_a_heartbeat: most(|it| (it.pings, it.beats)),
     });
     scenario::audit(&world).await;

@@ -239,6 +239,7 @@ fn what_a_worker_sends_grows_with_the_square_root_of_their_number() {
         assert!(found.crossings_a_step < crossings * 1.15, "{found:?}");
         assert!(found.pings_a_heartbeat <= frames + 2.0, "{found:?}");
         assert!(found.reply_frames_an_epoch <= 2.0, "{found:?}");
+        assert!(found.repliers <= hosts, "{found:?}");
     }
 }
 

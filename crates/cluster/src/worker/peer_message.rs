@@ -4,7 +4,8 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::{InputRecord, Output, ViewNumber};
+use super::epoch::reply_route::ReplyFrames;
+use crate::{EpochAttempt, InputRecord, Output, ViewNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -21,6 +22,8 @@ pub(super) enum Payload {
     Control { offset: u64, bytes: Bytes },
     /// From members to worker 0, by way of hubs: what the cuts need.
     Logged { view: ViewNumber, inputs: Vec<Logged>, outputs: Vec<Recorded> },
+    /// From a spoke to its hub, after every epoch: its replies, if it has any.
+    Replies { attempt: EpochAttempt, frames: ReplyFrames },
 }
 
 /// What one shard gave one epoch.

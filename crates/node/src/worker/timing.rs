@@ -2,7 +2,7 @@
 //!
 //! This work is done once for each record, step or frame, never for each call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -26,8 +26,9 @@ pub(super) struct EpochTimer {
     taken: BTreeMap<GatewayId, Vec<(u64, Duration)>>,
     /// The gateways whose records the running epoch took.
     senders: Vec<GatewayId>,
-    /// The times of the newest epoch.
+    /// The times of the running epoch, and of those that are not confirmed.
     times: Option<EpochTimes<Duration>>,
+    ended: VecDeque<EpochTimes<Duration>>,
 }
 
 impl EpochTimer {
@@ -45,16 +46,23 @@ impl EpochTimer {
                 self.times = Some(EpochTimes { epoch, began: at, steps: Vec::new(), applied: at });
             }
             (&Observation::Step { at, .. }, Some(times)) => times.steps.push(at),
-            // A gateway needs those frames before it releases the epoch's replies.
-            (Observation::Epoch { .. }, _) => gateways.send_queued(self.senders.drain(..)),
+            (Observation::Epoch { .. }, times) => {
+                let applied = ORIGIN.elapsed();
+                self.ended.extend(times.take().map(|it| EpochTimes { applied, ..it }));
+                // A gateway needs those frames before it releases the epoch's replies.
+                gateways.send_queued(self.senders.drain(..));
+            }
+            (Observation::Confirmed { .. }, _) => drop(self.ended.pop_front()),
+            (Observation::View(_), _) => self.ended.clear(),
             _ => {}
         }
     }
 
-    /// The timing frame to send before the replies of `epoch`, which has just ended.
+    /// The timing frame to send before the replies of `epoch`.
     pub(super) fn ended(&self, epoch: Epoch) -> Option<Frame> {
-        let times = self.times.clone().filter(|times| times.epoch == epoch)?;
-        Some(frame(Timing::Replies(EpochTimes { applied: ORIGIN.elapsed(), ..times })))
+        let just_now = self.times.clone().map(|it| EpochTimes { applied: ORIGIN.elapsed(), ..it });
+        let times = self.ended.iter().chain(&just_now).rfind(|times| times.epoch == epoch)?;
+        Some(frame(Timing::Replies(times.clone())))
     }
 }
 

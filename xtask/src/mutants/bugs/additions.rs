@@ -14,11 +14,11 @@ const MUTANTS: &[Mutant] = &[
         bug: "an epoch that has only reads does not wait for its cut, so an evicted worker answers",
         edits: &[(
             "cluster/src/worker/epoch/running/finish.rs",
-            "let bytes = outcome.reply_bytes()",
+            "let bytes = reply_bytes.max(",
             "if status.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
                  cx.effects.push_back(Effect::Confirm { attempt, gateways: Vec::new() });
              }
-             let bytes = outcome.reply_bytes()",
+             let bytes = reply_bytes.max(",
         )],
     },
     Mutant {

@@ -53,6 +53,19 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "workers confirm nothing, so a gateway that has lost the log never answers",
-        edits: &[("cluster/src/worker/epoch/confirm.rs", "(!gateways.is_empty()).then_some(", "gateways.is_empty().then_some(")],
+        edits: &[("cluster/src/worker/epoch/reply_route.rs", "if !gateways.is_empty() {", "if false {")],
+    },
+    Mutant {
+        bug: "a hub confirms the late replies of a spoke, although their view has ended without their cut",
+        edits: &[("cluster/src/worker/reactions.rs", "verdict(&attempt) == Some(true)", "verdict(&attempt).is_some()")],
+    },
+    Mutant {
+        bug: "a hub sends the replies of its spokes under the name of an earlier epoch",
+        edits: &[(
+            "cluster/src/worker/epoch/reply_route.rs",
+            "let gathered = self.unconfirmed.entry(attempt).or_default();",
+            "let attempt = self.unconfirmed.keys().next().map_or(attempt, |oldest| attempt.min(*oldest));
+             let gathered = self.unconfirmed.entry(attempt).or_default();",
+        )],
     },
 ];

@@ -10,7 +10,7 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "replies are confirmed before their cut is accepted",
         edits: &[(
-            "cluster/src/worker/epoch/confirm.rs",
+            "cluster/src/worker/epoch/reply_route.rs",
             "frames, traced }));",
             "frames, traced })); cx.effects.push_back(Effect::Confirm { attempt, gateways: Vec::new() });",
         )],

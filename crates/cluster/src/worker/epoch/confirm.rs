@@ -2,22 +2,17 @@
 //! Its replies leave at once, but name the attempt, so that gateways [hold](crate::HeldReplies) them
 //! for the same cut.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
-use epochwright_engine::{CallReport, Changes, Epoch, GatewayId, PartitionId};
+use epochwright_engine::{CallReport, Changes, Epoch, PartitionId};
 
 use crate::EpochAttempt;
 use crate::worker::checkpoint::cuts::AcceptedCut;
-use crate::worker::{Context, Effect, Halt, Observation};
+use crate::worker::{Effect, Halt, Observation};
 
 /// The results of an epoch. Until its cut is accepted, the epoch may still be rolled back.
 pub(crate) struct Unconfirmed {
     attempt: EpochAttempt,
-    /// The gateways that hold its replies, and the size of those.
-    gateways: BTreeSet<GatewayId>,
-    reply_bytes: usize,
     checkpoint: Option<Taken>,
     calls: Vec<CallReport>,
 }
@@ -30,14 +25,6 @@ pub(crate) struct Taken {
     pub(crate) live_bytes: u64,
 }
 
-/// The replies of an epoch that may not be confirmed yet.
-pub struct Replies {
-    pub attempt: EpochAttempt,
-    pub frames: Vec<(GatewayId, Bytes)>,
-    /// The calls that gateways trace. Their spans must be sent before the replies.
-    pub traced: Vec<CallReport>,
-}
-
 /// This worker's part of a checkpoint at a confirmed epoch.
 pub struct Snapshot {
     epoch: Epoch,
@@ -45,36 +32,23 @@ pub struct Snapshot {
 }
 
 impl Unconfirmed {
-    /// Sends the replies, and keeps the rest.
-    pub(crate) fn send_replies(
-        cx: &mut Context,
+    pub(crate) fn new(
         attempt: EpochAttempt,
-        frames: Vec<(GatewayId, Bytes)>,
         calls: Vec<CallReport>,
         checkpoint: Option<Taken>,
     ) -> Self {
-        let gateways = frames.iter().map(|(gateway, _)| *gateway).collect();
-        let reply_bytes = frames.iter().map(|(_, frame)| frame.len()).sum();
-        if !frames.is_empty() {
-            let traced = calls.iter().filter(|call| !call.tracers.is_empty()).cloned().collect();
-            cx.effects.push_back(Effect::Reply(Replies { attempt, frames, traced }));
-        }
-        Self { attempt, gateways, reply_bytes, checkpoint, calls }
+        Self { attempt, checkpoint, calls }
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
         self.attempt.epoch
     }
 
-    pub(crate) fn reply_bytes(&self) -> usize {
-        self.reply_bytes
-    }
-
     pub(crate) fn confirm(
         self,
         accepted: &AcceptedCut,
     ) -> Result<impl Iterator<Item = Effect> + use<>, Halt> {
-        let Self { attempt, gateways, checkpoint, calls, .. } = self;
+        let Self { attempt, checkpoint, calls } = self;
         let (EpochAttempt { epoch, digest, .. }, cut) = (attempt, accepted.cut());
         if cut.digest != digest {
             return Err(Halt::Diverged { epoch, last: epoch, logged: cut.digest, found: digest });
@@ -84,11 +58,9 @@ impl Unconfirmed {
             attempt,
             "replies name another attempt than their cut"
         );
-        let gateways = Vec::from_iter(gateways);
-        let replies = (!gateways.is_empty()).then_some(Effect::Confirm { attempt, gateways });
         let snapshot = checkpoint.map(|taken| Effect::Save(Snapshot { epoch, taken }));
         let calls = (!calls.is_empty()).then_some(Effect::Observe(Observation::Calls(calls)));
-        Ok(calls.into_iter().chain(replies).chain(snapshot))
+        Ok(calls.into_iter().chain(snapshot))
     }
 }
 

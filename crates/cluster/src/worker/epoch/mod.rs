@@ -13,6 +13,7 @@ pub(super) mod membership;
 pub(super) mod publisher;
 pub(super) mod read_queue;
 pub(super) mod recorder;
+pub(super) mod reply_route;
 pub(super) mod running;
 pub(super) mod screening;
 pub(super) mod shard;

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochwright_engine::Batch;
+use epochwright_engine::{Batch, GatewayId};
 
 use crate::ReadBatch;
 use crate::overload::Client;
@@ -38,6 +38,8 @@ pub(crate) struct ReadQueue {
     batches: VecDeque<(ReadBatch, Duration)>,
     bytes: usize,
     bytes_by_client: BTreeMap<Client, usize>,
+    /// When each gateway last sent some.
+    senders: BTreeMap<GatewayId, Duration>,
     /// How many of them arrived before the last step was sent.
     eligible: usize,
     /// When the first read since that step began.
@@ -55,11 +57,18 @@ impl ReadQueue {
         while self.batches.front().is_some_and(|(_, arrived)| now - *arrived > MAX_READ_WAIT) {
             self.pop();
         }
+        self.senders.retain(|_, at| now - *at <= MAX_READ_WAIT);
+        self.senders.insert(reads.batch.gateway(), now);
         if self.has_room(client(&reads.batch)) {
             self.push(reads, now);
         } else {
             cx.engine.shed_reads(&reads.batch);
         }
+    }
+
+    /// Whether this gateway may be waiting for reads that it sent here.
+    pub(crate) fn came_from(&self, gateway: GatewayId) -> bool {
+        self.senders.contains_key(&gateway)
     }
 
     fn has_room(&self, client: Client) -> bool {

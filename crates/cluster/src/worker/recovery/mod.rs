@@ -18,8 +18,8 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, EpochInput, EpochReport, is_source_version};
 
 use super::epoch::carryover::{Carryover, Steps};
-use super::epoch::confirm::Unconfirmed;
 use super::epoch::membership::{Membership, StepOutcome};
+use super::epoch::reply_route;
 use super::epoch::running::Running;
 use super::epoch::screening::silences_replay;
 use super::epoch::status::EpochStatus;
@@ -285,9 +285,7 @@ impl Recovery {
         }
         // A worker that died may not have sent these. Gateways ignore those they have had.
         let attempt = EpochAttempt::of_cut(accepted.cut());
-        let outcome = Unconfirmed::send_replies(cx, attempt, report.replies, Vec::new(), None);
-        let accepted = cx.history.accepted(epoch).expect("it was there above");
-        cx.effects.extend(outcome.confirm(accepted)?);
+        reply_route::pass_on(cx, attempt, report.replies, true);
         Ok(())
     }
 }

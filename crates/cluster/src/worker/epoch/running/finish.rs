@@ -127,9 +127,10 @@ impl Running {
         self.streaming = status.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.awaits_store = status.has_reply_lookups;
         self.schedule.is_wanted_for_memory = status.full;
-        let outcome =
-            Unconfirmed::send_replies(cx, attempt, report.replies, report.calls, checkpoint);
-        let bytes = outcome.reply_bytes().max(recorded_bytes);
+        let reply_bytes: usize = report.replies.iter().map(|(_, frame)| frame.len()).sum();
+        self.reply_route.send(cx, attempt, report.replies, &report.calls, &parts.steps.reads);
+        let outcome = Unconfirmed::new(attempt, report.calls, checkpoint);
+        let bytes = reply_bytes.max(recorded_bytes);
         self.unconfirmed_bytes += bytes;
         self.unconfirmed.push_back((outcome, now, bytes));
         self.publisher.add(report.events, now);

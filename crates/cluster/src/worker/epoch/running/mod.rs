@@ -19,6 +19,7 @@ use super::cut_writer::CutWriter;
 use super::membership::{Membership, StepOutcome};
 use super::publisher::Publisher;
 use super::recorder::Recorder;
+use super::reply_route::ReplyRoute;
 use super::screening::Screening;
 use super::status::PeerSummary;
 use super::timer_budget::TimerBudget;
@@ -56,6 +57,7 @@ pub(crate) struct Running {
     screening: Screening,
     pub(crate) recorder: Recorder,
     pub(crate) publisher: Publisher,
+    pub(crate) reply_route: ReplyRoute,
     /// Each with the time when it finished, and the size of its replies or of its output if that is larger.
     unconfirmed: VecDeque<(Unconfirmed, Duration, usize)>,
     /// The sum of those sizes.
@@ -114,6 +116,7 @@ impl Running {
             ),
             publisher: Publisher::new(cx, membership.view.number, membership.epoch()),
             recorder: Recorder::new(cx, &membership.view, membership.me),
+            reply_route: ReplyRoute::new(&membership.view, membership.me),
             membership,
             schedule,
             saving_again: SavingAgain::default(),

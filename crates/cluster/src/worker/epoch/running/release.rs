@@ -1,6 +1,7 @@
 //! What a worker does once the log has accepted an epoch's cut.
 
 use super::Running;
+use crate::EpochAttempt;
 use crate::worker::{Context, Effect, Halt, Observation};
 
 impl Running {
@@ -12,8 +13,11 @@ impl Running {
             assert!(self.membership.is_in(accepted.cut().view), "a phase outlived its view");
             let (outcome, finished, bytes) = self.unconfirmed.pop_front().expect("it has a front");
             self.unconfirmed_bytes -= bytes;
-            cx.effects.extend(outcome.confirm(accepted)?);
-            self.publisher.confirm(accepted.cut().epoch);
+            let (attempt, results) =
+                (EpochAttempt::of_cut(accepted.cut()), outcome.confirm(accepted)?);
+            self.reply_route.confirm(cx, attempt);
+            cx.effects.extend(results);
+            self.publisher.confirm(attempt.epoch);
             let waited = cx.now.elapsed - finished;
             self.usual_wait = (self.usual_wait * 7 + waited) / 8;
             cx.effects.push_back(Effect::Observe(Observation::Confirmed { waited }));
