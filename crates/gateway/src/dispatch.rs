@@ -36,7 +36,7 @@ impl Dispatcher {
             mut in_flight,
             mut held,
             log,
-            previews,
+            mut previews,
             mut submissions,
             mut links,
             mut control,
@@ -50,12 +50,15 @@ impl Dispatcher {
             let (now, in_flight_before) = (Instant::now(), appends.len());
             while let Some((shard, record)) = in_flight.next_record(now) {
                 let record = bytes::Bytes::from(record);
-                // Tasks run in the order in which they are woken, and an append first compresses.
-                if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
-                    previews.send(Preview { shard, earliest, record: record.clone() });
-                }
-                let append = log.append(Stream::Shard(shard), record);
+                // Tasks run in the order in which they are woken. An epoch that takes the preview waits
+                // for the append, so that leaves first, or a stall here would hold up every gateway.
+                let append = log.append(Stream::Shard(shard), record.clone());
                 appends.push(append.map(move |outcome| (shard, now, outcome)));
+                if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now)
+                    && let Some(view) = control.borrow().view()
+                {
+                    previews.send(view, Preview { shard, earliest, record });
+                }
             }
             if appends.len() > in_flight_before {
                 // Those tasks share this thread, and would otherwise wait while it handles replies.

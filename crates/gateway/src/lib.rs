@@ -166,7 +166,7 @@ async fn serve_on(
     let held = Held::new(backpressure.held_bytes.clone());
     let in_flight = InFlight::new(gateway, application, shards, backpressure, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
-    let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
+    let previews = previews::Previews::new(workers.clone(), log.shards());
     tasks.spawn(links::maintain(workers, gateway, view, report));
     tasks.spawn(
         Dispatcher { in_flight, held, log, previews, submissions, links, control, metrics }.run(),
