@@ -150,8 +150,6 @@ pub(crate) struct NetworkTuning {
     pub(crate) reply_linger: Duration,
     /// Bounds each operation of a reply relay. The gateway has given up long before.
     pub(crate) relay_timeout: Duration,
-    /// An idle preview connection is closed, because its gateway may have died. A live one redials.
-    pub(crate) preview_idle_timeout: Duration,
     /// The messages that may wait for the engine thread. Beyond that, their senders wait.
     pub(crate) inbox_capacity: usize,
     /// The worker pauses a shard's reader only after it has seen the records, so this bounds the
@@ -585,7 +583,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         reply_sweep_interval: Duration::from_secs(1),
         reply_linger: Duration::from_millis(50),
         relay_timeout: Duration::from_secs(5),
-        preview_idle_timeout: Duration::from_secs(60),
         inbox_capacity: 256,
         inbox_record_bytes: 8 << 20,
         early_reader_lifetime: Duration::from_secs(2),

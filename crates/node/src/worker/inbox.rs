@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use epochwright_cluster::Member;
 use epochwright_cluster::worker::Event;
+use epochwright_link::PolledLink;
 use futures::FutureExt;
 use mio::{Registry, Token, Waker};
 use tokio::runtime::Handle;
@@ -26,6 +27,8 @@ pub(super) enum InboxMessage {
     Record(Event, OwnedSemaphorePermit),
     /// A connection to a peer, after its handshake.
     Link(Member, Connection),
+    /// A connection on which a gateway sends previews.
+    Previews(PolledLink),
     /// A task panicked, so an event that the worker is waiting for may never come.
     TaskPanicked,
 }

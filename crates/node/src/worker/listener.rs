@@ -16,7 +16,7 @@ use super::inbox::{Inbox, InboxMessage};
 use super::peers::Connector;
 use super::request_ids::IdLister;
 use super::status::StatusRecorder;
-use super::{feeds, frames, previews, reads, reply_relay};
+use super::{feeds, frames, reads, reply_relay};
 use crate::health::HealthReporter;
 use crate::tuning::TUNING;
 
@@ -88,7 +88,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
             let member = status_recorder.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
             reply_relay::relay(&links, &member, gateway, socket).await?;
         }
-        Handshake::Previews(_) => previews::receive(socket, &inbox).await?,
+        Handshake::Previews(_) => inbox.send(InboxMessage::Previews(socket.into_polled()?)).await,
         Handshake::Feed(_) => drop(tokio::spawn(feeds::serve(socket, feed))),
         Handshake::Reads(gateway, _) => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;

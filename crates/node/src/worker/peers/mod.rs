@@ -18,7 +18,7 @@ use std::time::Duration;
 use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
 use epochwright_cluster::{Hop, Member, Position};
 use epochwright_engine::WorkerIndex;
-use epochwright_link::{Awaited, SharedLink};
+use epochwright_link::{Awaited, PolledLink, SharedLink};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
@@ -46,6 +46,20 @@ pub(super) struct Peers {
 
 fn token(peer: &Member) -> Token {
     Token(peer.incarnation as usize >> 1)
+}
+
+/// Has the engine thread's poll report the link, and its end if the other machine vanishes.
+pub(super) fn watch_link(registry: &Registry, link: &PolledLink, token: Token) -> io::Result<()> {
+    let options = SockRef::from(link.socket());
+    options.set_tcp_keepalive(
+        &TcpKeepalive::new()
+            .with_time(TUNING.network.keepalive_interval)
+            .with_interval(TUNING.network.keepalive_interval),
+    )?;
+    options.set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
+    // The first writable event also triggers a read of any bytes that arrived after the handshake.
+    let interest = Interest::READABLE | Interest::WRITABLE;
+    registry.register(&mut SourceFd(&link.socket().as_raw_fd()), token, interest)
 }
 
 impl Peers {
@@ -83,20 +97,7 @@ impl Peers {
 
     /// Takes a new connection, replacing any older one to that peer.
     pub(super) fn adopt(&mut self, peer: &Member, connection: Connection) -> io::Result<()> {
-        let options = SockRef::from(connection.socket.socket());
-        options.set_tcp_keepalive(
-            &TcpKeepalive::new()
-                .with_time(TUNING.network.keepalive_interval)
-                .with_interval(TUNING.network.keepalive_interval),
-        )?;
-        options.set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
-        // The first writable event also triggers a read of any bytes that arrived after the
-        // handshake.
-        self.registry.register(
-            &mut SourceFd(&connection.socket.socket().as_raw_fd()),
-            token(peer),
-            Interest::READABLE | Interest::WRITABLE,
-        )?;
+        watch_link(&self.registry, &connection.socket, token(peer))?;
         self.links.insert(token(peer), Link::new(connection));
         self.dialing.remove(&token(peer));
         Ok(())
