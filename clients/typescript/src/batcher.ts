@@ -158,6 +158,7 @@ export class Batcher {
       bodyBytes: calls.reduce((sum, call) => sum + call.bytes, 0),
       lateAfter: TUNING.lateReply,
       failAfter: isRetry ? TUNING.laterSilence : TUNING.firstSilence,
+      isRetry,
     });
     try {
       for await (const { status, lines } of chunks) {

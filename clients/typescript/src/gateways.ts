@@ -2,14 +2,24 @@
 //
 // A late reply does not show whether the gateway is frozen or the whole cluster is slow. So the
 // client then checks the health of all gateways, and moves on only if another one answers first.
+//
+// A busy client also times those checks now and then, and prefers the gateways that answer soonest.
 
 import { TUNING } from "./tuning.js";
 import { Uplink } from "./uplink.js";
+
+/** The gateways are compared once in this many requests at most, so that checks add little load. */
+const REQUESTS_PER_COMPARISON = 50;
+/** A slow gateway's checks take twice as long as most, and this many milliseconds more. */
+const SLOW_MARGIN = 1;
 
 interface Gateway {
   readonly url: string;
   heardAt: number;
   avoidUntil: number;
+  /** The mean time of its recent health checks. */
+  delay: number;
+  isSlow: boolean;
   /** The running health check, which all late requests share. It gives true for "silent". */
   check?: Promise<boolean> | undefined;
 }
@@ -23,6 +33,7 @@ export interface HttpRequest {
   lateAfter: number;
   /** After this long without any data, the request fails in any case. */
   failAfter: number;
+  isRetry?: boolean;
   signal?: AbortSignal | undefined;
 }
 
@@ -40,10 +51,18 @@ export class Gateways {
   readonly #fetch: typeof fetch;
   readonly #uplink = new Uplink();
   #turn: number;
+  #uncompared = 0;
+  #compareAt = 0;
 
   constructor(urls: readonly string[], token: string | undefined, customFetch?: typeof fetch) {
     if (urls.length === 0) throw new TypeError("a client needs at least one gateway's URL");
-    this.#all = urls.map((url) => ({ url: baseUrl(url), heardAt: 0, avoidUntil: 0 }));
+    this.#all = urls.map((url) => ({
+      url: baseUrl(url),
+      heardAt: 0,
+      avoidUntil: 0,
+      delay: 0,
+      isSlow: false,
+    }));
     this.#headers = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
     this.#fetch = customFetch ?? ((input, init) => fetch(input, init));
     this.#turn = Math.floor(Math.random() * urls.length);
@@ -51,7 +70,7 @@ export class Gateways {
 
   /** Makes one request to one gateway, and yields its lines. Throws if it breaks off. */
   async *send(request: HttpRequest): AsyncGenerator<Chunk> {
-    const gateway = this.#choose();
+    const gateway = this.#choose(request.isRetry ?? false);
     const controller = new AbortController();
     const cancel = () => controller.abort(request.signal?.reason);
     request.signal?.throwIfAborted();
@@ -94,14 +113,39 @@ export class Gateways {
     }
   }
 
-  /** Takes the gateways in turn. If all have failed recently, it takes the one that failed first. */
-  #choose(): Gateway {
+  /** Takes the quick gateways in turn. If all have failed recently, it takes the one that failed first. */
+  #choose(isRetry: boolean): Gateway {
     const now = performance.now();
+    const isDue = ++this.#uncompared >= REQUESTS_PER_COMPARISON && now >= this.#compareAt;
+    if (isDue && this.#all.length > 1) void this.#compare();
     const healthy = this.#all.filter((gateway) => gateway.avoidUntil <= now);
+    // The quick ones may have refused a retry's first attempt.
+    const quick = healthy.filter((gateway) => isRetry || !gateway.isSlow);
+    const usable = quick.length > 0 ? quick : healthy;
     return (
-      healthy[this.#turn++ % healthy.length] ??
+      usable[this.#turn++ % usable.length] ??
       this.#all.reduce((best, next) => (next.avoidUntil < best.avoidUntil ? next : best))
     );
+  }
+
+  /** Times a health check of each gateway. At most half count as slow, so the others can carry the load. */
+  async #compare(): Promise<void> {
+    const began = performance.now();
+    this.#uncompared = 0;
+    this.#compareAt = Number.POSITIVE_INFINITY;
+    const time = async (gateway: Gateway) => {
+      const took = (await this.#isHealthy(gateway)) ? performance.now() - began : Infinity;
+      // Times are capped, so that one outage is soon forgotten.
+      gateway.delay += (Math.min(took, TUNING.healthMargin) - gateway.delay) / 16;
+    };
+    await Promise.all(this.#all.map(time));
+    const delays = this.#all.map((gateway) => gateway.delay).sort((a, b) => a - b);
+    const usual = delays[(delays.length - 1) >> 1] ?? 0;
+    for (const gateway of this.#all) {
+      // A slow one must get well below the limit, or it would come and go.
+      gateway.isSlow = gateway.delay > 2 * usual + SLOW_MARGIN / (gateway.isSlow ? 2 : 1);
+    }
+    this.#compareAt = performance.now() + TUNING.healthMargin;
   }
 
   /** Waits for the next part of a response, and cancels the request if its gateway is silent. */

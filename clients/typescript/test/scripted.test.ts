@@ -235,3 +235,32 @@ test("an object without declared members is typed as having any", () => {
   assert.match(types, /more\?: \{\s+\[k: string\]: unknown;/);
   assert.equal(types.split("[k: string]").length, 2);
 });
+
+test("a busy client leaves out a slow gateway, and returns when it is quick again", async () => {
+  let delay = 100;
+  let used = new Set<string>();
+  const answer: typeof fetch = async (url, init) => {
+    const { port } = new URL(String(url));
+    if (init?.body === undefined) {
+      if (port === "2" && delay > 0) await sleep(delay);
+      return new Response("");
+    }
+    used.add(port);
+    const { id } = JSON.parse(String(init.body));
+    return new Response(JSON.stringify({ id, outcome: "committed", position: [1, 1] }));
+  };
+  const urls = [1, 2, 3].map((port) => `http://127.0.0.1:${port}`);
+  const client = new Client({ gateways: urls, fetch: answer });
+  const untilItUses = async (ports: string) => {
+    const end = performance.now() + 60_000;
+    do {
+      assert.ok(performance.now() < end, `it uses ${[...used]}`);
+      used = new Set();
+      for (let call = 0; call < 30; call++) await client.call("a", "k", "f");
+      await sleep(10);
+    } while ([...used].sort().join() !== ports);
+  };
+  await untilItUses("1,3");
+  delay = 0;
+  await untilItUses("1,2,3");
+});

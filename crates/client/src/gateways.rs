@@ -89,18 +89,27 @@ impl Gateways {
             None => (self.turn.fetch_add(1, Relaxed), TUNING.first_response_timeout),
             Some(start) => (start, TUNING.later_response_timeout),
         };
-        let (index, is_retry) = (self.usable_from(start), retry_at.is_some());
+        self.liveness.count_request();
+        let is_retry = retry_at.is_some();
+        let index = self.usable_from(start, is_retry);
         Attempt { gateways: self, gateway: &self.all[index], index, silence, is_retry }
     }
 
     /// The first gateway from `start` on that is not silent and, if possible, has not failed
-    /// recently.
-    fn usable_from(&self, start: usize) -> usize {
+    /// recently and is not slow. A retry may go to a slow one, since the quick ones may have refused it.
+    fn usable_from(&self, start: usize, is_retry: bool) -> usize {
         let (count, now) = (self.all.len(), Instant::now());
-        let is_avoided = |index: usize| *self.all[index].avoid_until.lock() > now;
+        let cost = |index: usize| {
+            let is_avoided = *self.all[index].avoid_until.lock() > now;
+            (self.liveness.is_silent(index), is_avoided, !is_retry && self.liveness.is_slow(index))
+        };
         let order = (0..count).map(|step| (start + step) % count);
-        let best = order.min_by_key(|&index| (self.liveness.is_silent(index), is_avoided(index)));
-        best.expect("there is a gateway")
+        let best = order.min_by_key(|&index| cost(index)).expect("there is a gateway");
+        if !is_retry {
+            // The turns that were passed over, or the next gateway would get them all.
+            self.turn.fetch_add((best + count - start % count) % count, Relaxed);
+        }
+        best
     }
 }
 

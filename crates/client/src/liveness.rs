@@ -7,48 +7,82 @@
 //! gateways, and it gets no new ones until it answers. A slow network or a stalled client delays
 //! both probes, so no gateway is blamed.
 //!
-//! Invariant: the gateway that last answered a probe is not silent, so one is always usable.
+//! A busy client also times probes of all gateways now and then. One whose probes take much longer
+//! than most is *slow*, and gets requests only if no other is usable. The requests' own times would
+//! not do: they depend on the calls, a refusal is quick, and a gateway that gets none would never be cleared.
+//!
+//! Invariants: the gateway that last answered a probe is not silent, so one is always usable. And at
+//! most half of the gateways are slow, so the others can carry the load.
 
 use std::convert::Infallible;
 use std::future::pending;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
-use futures::future::{join_all, select_all};
+use futures::future::{join, join_all, select_all};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::TUNING;
 
-/// Tracks which gateways are silent. [`Client`](crate::Client) uses one internally. It is public
+/// The gateways are compared once in this many requests at most, so that probes add little load.
+const REQUESTS_PER_COMPARISON: u32 = 50;
+/// A slow gateway's probes take twice as long as most, and this much more. Less would not show in a call.
+const SLOW_MARGIN: Duration = Duration::from_millis(1);
+
+/// Tracks which gateways are silent or slow. [`Client`](crate::Client) uses one internally. It is public
 /// for programs that make their own HTTP requests.
-pub struct Liveness(Vec<Gateway>);
+pub struct Liveness {
+    gateways: Vec<Gateway>,
+    requests: AtomicU32,
+    is_comparison_due: Notify,
+}
 
 #[derive(Default)]
 struct Gateway {
     has_late_request: Notify,
     was_heard: AtomicBool,
     is_silent: watch::Sender<bool>,
+    is_slow: AtomicBool,
 }
 
 impl Liveness {
     /// Tracks this many gateways, numbered from 0. None is silent at first.
     pub fn new(gateways: usize) -> Self {
-        Self((0..gateways).map(|_| Gateway::default()).collect())
+        let gateways = (0..gateways).map(|_| Gateway::default()).collect();
+        Self { gateways, requests: AtomicU32::new(0), is_comparison_due: Notify::new() }
     }
 
     /// Whether the gateway has stopped answering, so that requests should go elsewhere.
     pub fn is_silent(&self, gateway: usize) -> bool {
-        *self.0[gateway].is_silent.borrow()
+        *self.gateways[gateway].is_silent.borrow()
+    }
+
+    /// Whether the gateway answers much later than most, so that others should be preferred.
+    pub fn is_slow(&self, gateway: usize) -> bool {
+        self.gateways[gateway].is_slow.load(Relaxed)
+    }
+
+    /// Records that a request is about to be sent. No gateway is found slow without this.
+    pub fn count_request(&self) {
+        if self
+            .requests
+            .fetch_add(1, Relaxed)
+            .wrapping_add(1)
+            .is_multiple_of(REQUESTS_PER_COMPARISON)
+        {
+            self.is_comparison_due.notify_one();
+        }
     }
 
     /// Records that part of a response has arrived from the gateway.
     pub fn heard(&self, gateway: usize) {
-        self.0[gateway].was_heard.store(true, Relaxed);
+        self.gateways[gateway].was_heard.store(true, Relaxed);
     }
 
     /// Waits for a response, or for a part of one. Returns `None` if the gateway falls silent first.
     pub async fn unless_silent<T>(&self, index: usize, part: impl Future<Output = T>) -> Option<T> {
-        let gateway = &self.0[index];
+        let gateway = &self.gateways[index];
         let fall_silent = async {
             sleep(TUNING.probe_interval).await;
             let mut is_silent = gateway.is_silent.subscribe();
@@ -70,18 +104,45 @@ impl Liveness {
     /// Sends probes until the future is dropped. `probe` returns whether `/healthz` gave any
     /// response.
     pub async fn watch<F: Future<Output = bool>>(&self, probe: impl Fn(usize) -> F) -> Infallible {
-        if self.0.len() > 1 {
-            join_all((0..self.0.len()).map(|index| self.watch_one(index, &probe))).await;
+        if self.gateways.len() > 1 {
+            let each = (0..self.gateways.len()).map(|index| self.watch_one(index, &probe));
+            join(join_all(each), self.compare(&probe)).await;
         }
         pending().await
     }
 
+    async fn compare<F: Future<Output = bool>>(&self, probe: &impl Fn(usize) -> F) {
+        // Means, since a machine that is short of CPU answers most probes at once, and a few very late.
+        let mut means = vec![Duration::ZERO; self.gateways.len()];
+        loop {
+            self.is_comparison_due.notified().await;
+            let began = Instant::now();
+            // Times are capped, so that one outage is soon forgotten.
+            let time = async |index| match timeout(TUNING.probe_timeout, probe(index)).await {
+                Ok(true) => began.elapsed().min(TUNING.probe_interval),
+                _ => TUNING.probe_interval,
+            };
+            let times = join_all((0..means.len()).map(time)).await;
+            means.iter_mut().zip(times).for_each(|(mean, time)| *mean = (*mean * 15 + time) / 16);
+            let mut sorted = means.clone();
+            sorted.sort();
+            let limit = sorted[(sorted.len() - 1) / 2] * 2 + SLOW_MARGIN;
+            for (gateway, mean) in self.gateways.iter().zip(&means) {
+                // A slow one must get well below the limit, or it would come and go.
+                let limit =
+                    if gateway.is_slow.load(Relaxed) { limit - SLOW_MARGIN / 2 } else { limit };
+                gateway.is_slow.store(*mean > limit, Relaxed);
+            }
+            sleep(TUNING.probe_interval).await;
+        }
+    }
+
     async fn watch_one<F: Future<Output = bool>>(&self, index: usize, probe: &impl Fn(usize) -> F) {
-        let gateway = &self.0[index];
+        let gateway = &self.gateways[index];
         let blame = async || loop {
             gateway.was_heard.store(false, Relaxed);
             sleep(TUNING.probe_head_start).await;
-            let others = (0..self.0.len()).filter(|other| *other != index);
+            let others = (0..self.gateways.len()).filter(|other| *other != index);
             select_all(others.map(|other| Box::pin(self.answer(other, probe)))).await;
             if !gateway.was_heard.load(Relaxed) {
                 gateway.is_silent.send_replace(true);
@@ -103,16 +164,12 @@ impl Liveness {
         while timeout(TUNING.probe_timeout, probe(index)).await != Ok(true) {
             sleep(TUNING.probe_timeout).await;
         }
-        self.0[index].is_silent.send_if_modified(std::mem::take);
+        self.gateways[index].is_silent.send_if_modified(std::mem::take);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
-    use std::time::Duration;
-
     use super::*;
 
     /// How many milliseconds a request waits at gateway 0, up to ten seconds. `delay` gives the
@@ -139,6 +196,41 @@ mod tests {
     }
 
     const NEVER: u64 = 1 << 30;
+
+    /// Which of three gateways are slow after each five seconds, and how many probes were sent.
+    /// `delay` is as above, and a request leaves every `gap` milliseconds.
+    async fn slow_ones(delay: fn(usize, u64) -> u64, gap: u64) -> ([[bool; 3]; 2], u32) {
+        let (liveness, start, probes) = (Liveness::new(3), Instant::now(), AtomicU32::new(0));
+        let probe = async |gateway| {
+            probes.fetch_add(1, Relaxed);
+            sleep(Duration::from_millis(delay(gateway, start.elapsed().as_millis() as u64))).await;
+            true
+        };
+        let five_seconds = async || {
+            for _ in 0..5000 / gap {
+                liveness.count_request();
+                sleep(Duration::from_millis(gap)).await;
+            }
+            [0, 1, 2].map(|gateway| liveness.is_slow(gateway))
+        };
+        tokio::select! {
+            slow = async { [five_seconds().await, five_seconds().await] } => (slow, probes.load(Relaxed)),
+            _ = liveness.watch(probe) => unreachable!(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gateway_that_stalls_now_and_then_is_slow_until_that_ends() {
+        let delay =
+            |gateway, now| if gateway == 1 && now < 5000 && now / 100 % 3 == 0 { 30 } else { 1 };
+        assert_eq!(slow_ones(delay, 1).await.0, [[false, true, false], [false; 3]]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn most_gateways_are_never_slow_and_a_quiet_client_sends_no_probes() {
+        assert_eq!(slow_ones(|gateway, _| [1, 40, 50][gateway], 1).await.0, [[false; 3]; 2]);
+        assert_eq!(slow_ones(|gateway, _| [1, 1, 50][gateway], 250).await, ([[false; 3]; 2], 0));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_request_leaves_a_frozen_gateway_within_a_quarter_of_a_second() {

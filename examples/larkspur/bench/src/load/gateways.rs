@@ -87,13 +87,15 @@ impl Gateways {
         }
     }
 
-    /// Takes the least busy route that is not silent and has not just failed.
+    /// Takes the least busy route that is not silent, has not just failed and is not slow.
     pub(super) fn take(&self, now: Micros) -> usize {
+        self.liveness.count_request();
         let first = self.turn.replace((self.turn.get() + 1) % self.routes.len());
         let cost = |route: &Route| {
             (
                 self.liveness.is_silent(route.gateway),
                 route.avoid_until.get() > now,
+                self.liveness.is_slow(route.gateway),
                 route.in_flight.get(),
             )
         };
