@@ -56,3 +56,8 @@ pub use messages::timing::{EpochTimes, FunctionSpan, Timing, TimingFrame};
 pub use messages::worker_frame::WorkerFrame;
 pub use messages::worker_stats::{HotEntity, Recovery, StragglerSteps, WorkerStats};
 pub use tuning::{Service, TUNING, Tuning};
+
+pub fn flip(name: &str) -> bool {
+    static F: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("FLIP").unwrap_or_default());
+    *F == name && std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() / 500 % 2 == 1
+}

@@ -52,9 +52,11 @@ impl Dispatcher {
                 let record = bytes::Bytes::from(record);
                 // Tasks run in the order in which they are woken. An epoch that takes the preview waits
                 // for the append, so that leaves first, or a stall here would hold up every gateway.
-                let append = log.append(Stream::Shard(shard), record.clone());
+let first = epochwright_cluster::flip("preview_first");
+if first && let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) && let Some(view) = control.borrow().view() { previews.send(view, Preview { shard, earliest, record: record.clone() }); }
+let append = log.append(Stream::Shard(shard), record.clone());
                 appends.push(append.map(move |outcome| (shard, now, outcome)));
-                if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now)
+                if !first && let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now)
                     && let Some(view) = control.borrow().view()
                 {
                     previews.send(view, Preview { shard, earliest, record });

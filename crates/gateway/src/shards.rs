@@ -118,7 +118,9 @@ impl Shards {
             false => (2, TUNING.append.min_spacing),
         };
         let spacing = (self.usual_latency / parts).clamp(least, TUNING.append.max_spacing);
-        let until = self.last_append + spacing;
+static S: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| std::env::var("SPACING").ok().map(|it| it.parse().unwrap()));
+let spacing = S.filter(|_| epochwright_cluster::flip("spacing")).map_or(spacing, Duration::from_micros);
+let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
 

@@ -54,7 +54,8 @@ impl Gathered {
 
 impl ReplyRoute {
     pub(crate) fn new(view: &View, me: WorkerIndex) -> Self {
-        let routes = Routes::of(view, me);
+        if std::env::var("NO_GATHER").is_ok() { return Self { hub: None, spokes: 0, unconfirmed: BTreeMap::new() }; }
+let routes = Routes::of(view, me);
         let hub = Some(routes.hub()).filter(|hub| *hub != me);
         Self {
             hub: hub.map(|hub| (hub, view.members[usize::from(hub)].incarnation)),
@@ -73,7 +74,8 @@ impl ReplyRoute {
         reads: &ReadQueue,
     ) {
         let traced = Vec::from_iter(calls.iter().filter(|it| !it.tracers.is_empty()).cloned());
-        let is_alone = self.hub.is_none() && self.spokes == 0;
+if crate::flip("late") { let g = self.unconfirmed.entry(attempt).or_default(); for (to, f) in frames { g.gateways.insert(to); g.unsent.entry(to).or_default().extend_from_slice(&f); } return; }
+let is_alone = (self.hub.is_none() && self.spokes == 0) || crate::flip("direct");
         // A gateway may have sent its reads here because it cannot reach the hub.
         let (direct, gathered): (ReplyFrames, _) = frames.into_iter().partition(|(to, frame)| {
             is_alone

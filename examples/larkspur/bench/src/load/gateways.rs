@@ -95,7 +95,7 @@ impl Gateways {
             (
                 self.liveness.is_silent(route.gateway),
                 route.avoid_until.get() > now,
-                self.liveness.is_slow(route.gateway),
+                self.liveness.is_slow(route.gateway) && !*BLIND,
                 route.in_flight.get(),
             )
         };
@@ -131,3 +131,4 @@ impl Gateways {
         self.routes.iter().map(|route| route.in_flight.get()).sum()
     }
 }
+static BLIND: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("BLIND").is_ok());
