@@ -158,7 +158,7 @@ async fn serve_on(
 
     let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
     let now = std::time::Instant::now();
-    let shards = shards::Shards::new(log.shards(), log.has_one_queue(), gateway.0 as usize, now);
+    let shards = shards::Shards::new(log.shards(), gateway.0 as usize, now);
     let in_flight = InFlight::new(gateway, application, shards, backpressure, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
     let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());

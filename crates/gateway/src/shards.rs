@@ -2,14 +2,11 @@
 //!
 //! Each shard has at most one of this gateway's appends in flight. So a slow log leads to larger
 //! records instead of more records, and a frozen shard blocks one record and is then skipped. If no
-//! append is in flight, a record leaves at once. Otherwise appends are spaced by half of the usual
-//! append latency, because each costs the log an fsync, and a log with slow fsyncs should get
-//! fewer.
+//! append is in flight, a record leaves at once. Otherwise appends are spaced just enough that some
+//! shard is always idle.
 //!
-//! If all shards share [one queue](epochwright_log::Log::has_one_queue), a slow or failed append says
-//! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
-//! Such a log also shares one fsync among all waiting appends. So they are spaced only enough that
-//! some shard is always idle.
+//! All shards share the log's disks, so a slow or failed append says nothing about its shard. It is
+//! repeated only once it has failed, or a later one has overtaken it.
 
 use std::time::{Duration, Instant};
 
@@ -49,7 +46,7 @@ struct Append {
 struct Shard {
     append: Option<Append>,
     unhealthy_at: Option<Instant>,
-    /// When an append last failed, in a log with one queue.
+    /// When an append last failed.
     failed_at: Option<Instant>,
     /// The offset after the last executed record, and when an epoch last took input from this
     /// shard.
@@ -62,7 +59,7 @@ struct Shard {
 impl Shard {
     fn has_cooled_down(&self, rest: Duration, now: Instant) -> bool {
         self.unhealthy_at.is_none_or(|at| now - at >= rest)
-            && self.failed_at.is_none_or(|at| now - at >= TUNING.append.min_spacing)
+            && self.failed_at.is_none_or(|at| now - at >= TUNING.append.retry_pause)
     }
 
     fn is_healthy(&self, now: Instant) -> bool {
@@ -73,7 +70,6 @@ impl Shard {
 
 pub(crate) struct Shards {
     shards: Vec<Shard>,
-    has_one_queue: bool,
     /// When the newest append that has succeeded began.
     newest_success: Instant,
     turn: usize,
@@ -83,7 +79,7 @@ pub(crate) struct Shards {
 }
 
 impl Shards {
-    pub(crate) fn new(count: u16, has_one_queue: bool, turn: usize, now: Instant) -> Self {
+    pub(crate) fn new(count: u16, turn: usize, now: Instant) -> Self {
         let advanced = EpochInstant { time: now, epoch: 0 };
         let shards = (0..count).map(|_| Shard {
             append: None,
@@ -96,7 +92,6 @@ impl Shards {
         let (shards, turn) = (shards.collect(), turn % usize::from(count));
         Self {
             shards,
-            has_one_queue,
             newest_success: now,
             turn,
             last_append: now,
@@ -112,12 +107,10 @@ impl Shards {
     /// The earliest time at which a record that is not full may be appended, if that is in the
     /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
-        let (parts, least) = match self.has_one_queue {
-            // Leave a quarter of the shards idle, for the appends that take longer than usual.
-            true => ((self.count() as u32 * 3 / 4).max(2), TUNING.append.min_shared_spacing),
-            false => (2, TUNING.append.min_spacing),
-        };
-        let spacing = (self.usual_latency / parts).clamp(least, TUNING.append.max_spacing);
+        // Leave a quarter of the shards idle, for the appends that take longer than usual.
+        let parts = (self.count() as u32 * 3 / 4).max(2);
+        let spacing = (self.usual_latency / parts)
+            .clamp(TUNING.append.min_spacing, TUNING.append.max_spacing);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
@@ -168,8 +161,7 @@ impl Shards {
                 self.usual_latency = (self.usual_latency * 7 + stall.min(now - append.began)) / 8;
                 self.newest_success = self.newest_success.max(append.began);
             }
-            None if self.has_one_queue => state.failed_at = Some(now),
-            None => state.unhealthy_at = Some(now),
+            None => state.failed_at = Some(now),
         }
         let since = EpochInstant { time: now, epoch: self.epoch };
         (append.submissions, offset.map(|offset| RecordLocation { shard, offset, since }))
@@ -184,8 +176,8 @@ impl Shards {
     pub(crate) fn newly_stalled(&mut self, now: Instant) -> Vec<u64> {
         let (stall, mut submissions) = (self.stall(), Vec::new());
         for append in self.shards.iter_mut().filter_map(|shard| shard.append.as_mut()) {
-            let may_gain = !self.has_one_queue || append.began < self.newest_success;
-            if !append.stalled && now - append.began >= stall && may_gain {
+            let is_overtaken = append.began < self.newest_success;
+            if !append.stalled && now - append.began >= stall && is_overtaken {
                 append.stalled = true;
                 submissions.extend(&append.submissions);
             }
@@ -226,10 +218,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn with_one_queue_a_slow_append_is_repeated_only_once_it_is_overtaken() {
+    fn a_slow_append_is_repeated_only_once_it_is_overtaken() {
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
-        let mut shards = Shards::new(2, true, 0, start);
+        let mut shards = Shards::new(2, 0, start);
         shards.begin(0, vec![1], at(1));
         shards.begin(1, vec![2], at(2));
         assert!(shards.newly_stalled(at(2000)).is_empty());
@@ -238,14 +230,14 @@ mod tests {
         assert_eq!(shards.newly_stalled(at(2000)), [1]);
 
         shards.finish(0, None, at(2000));
-        assert_eq!(shards.choose(at(2000) + TUNING.append.min_spacing), Some(0));
+        assert_eq!(shards.choose(at(2000) + TUNING.append.retry_pause), Some(0));
     }
 
     #[test]
-    fn with_one_queue_records_leave_three_times_as_often_and_still_find_a_shard() {
-        let records = |has_one_queue| {
+    fn records_leave_six_times_in_each_append_and_still_find_a_shard() {
+        let records = {
             let start = Instant::now();
-            let mut shards = Shards::new(8, has_one_queue, 0, start);
+            let mut shards = Shards::new(8, 0, start);
             let (mut appends, mut left) = (std::collections::VecDeque::new(), 0);
             for tick in 0..20_000 {
                 let now = start + Duration::from_micros(100 * tick);
@@ -265,25 +257,28 @@ mod tests {
             }
             left
         };
-        assert_eq!([false, true].map(|it| (records(it) + 5) / 10), [17, 50]);
+        assert_eq!((records + 5) / 10, 50);
     }
 
     #[test]
     fn records_are_previewed_only_while_every_shard_takes_appends() {
         let now = Instant::now();
-        let mut shards = Shards::new(2, false, 0, now);
+        let mut shards = Shards::new(2, 0, now);
         assert_eq!(shards.earliest_for_preview(0, now), None);
         shards.begin(0, Vec::new(), now);
         shards.finish(0, Some(6), now);
         assert_eq!(shards.earliest_for_preview(0, now), Some(7));
 
         shards.begin(1, Vec::new(), now);
+        shards.begin(0, Vec::new(), now + Duration::from_millis(1));
+        shards.finish(0, Some(7), now + Duration::from_millis(2));
+        assert_eq!(shards.earliest_for_preview(0, now), Some(8));
         let stalled = now + TUNING.append.min_stall;
         shards.newly_stalled(stalled);
         assert_eq!(shards.earliest_for_preview(0, stalled), None);
         shards.finish(1, None, stalled);
         assert_eq!(shards.earliest_for_preview(0, stalled), None);
-        let rested = stalled + TUNING.append.unhealthy_for;
-        assert_eq!([0, 1].map(|shard| shards.earliest_for_preview(shard, rested)), [Some(7), None]);
+        let rested = stalled + TUNING.append.retry_pause;
+        assert_eq!([0, 1].map(|shard| shards.earliest_for_preview(shard, rested)), [Some(8), None]);
     }
 }

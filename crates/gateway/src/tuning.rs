@@ -176,10 +176,10 @@ pub(crate) struct AppendTuning {
     /// The size at which a record is full and leaves at once. Small records let epochs take input
     /// in small steps.
     pub(crate) record_bytes: usize,
-    /// The least time between appends while one is in flight, because each costs the log an fsync.
+    /// How long a shard rests after a failed append, so that a log that is away is not asked in a loop.
+    pub(crate) retry_pause: Duration,
+    /// The least time between appends while one is in flight, because each costs some messages.
     pub(crate) min_spacing: Duration,
-    /// The same for a log whose appends share their fsyncs. Each still costs some messages.
-    pub(crate) min_shared_spacing: Duration,
     /// The most time between them, which bounds the latency that spacing adds.
     pub(crate) max_spacing: Duration,
     /// An append has stalled when it has taken this many times the usual latency. Its calls then go
@@ -190,7 +190,7 @@ pub(crate) struct AppendTuning {
     /// Records are previewed only while appends take less than this. After 100 ms, workers copy a
     /// previewed record into its cut.
     pub(crate) max_preview_latency: Duration,
-    /// How long a shard is avoided after a failure, and the most that an append may take before it
+    /// How long a shard is avoided after epochs have skipped it, and the most that an append may take before it
     /// counts as stalled.
     pub(crate) unhealthy_for: Duration,
     /// A shard from which epochs take nothing for this long is considered skipped, and its calls
@@ -342,8 +342,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         submission_bytes: 256 << 10,
         submission_time: Duration::from_millis(20),
         record_bytes: 64 << 10,
-        min_spacing: Duration::from_millis(2),
-        min_shared_spacing: Duration::from_micros(500),
+        retry_pause: Duration::from_millis(2),
+        min_spacing: Duration::from_micros(500),
         max_spacing: Duration::from_millis(6),
         stall_factor: 4,
         min_stall: Duration::from_millis(50),

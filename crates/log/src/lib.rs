@@ -155,12 +155,6 @@ pub trait Log: Send + Sync {
         self.read(Stream::Control, from).map_ok(emptied).boxed()
     }
 
-    /// Whether all streams are committed in one order. If an append is then slow, another stream is
-    /// no quicker, and a second copy only adds to the load.
-    fn has_one_queue(&self) -> bool {
-        !self.replicas().is_empty()
-    }
-
     /// The offsets that the stream holds now.
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
 

@@ -123,10 +123,6 @@ impl Log for Moved {
         self.follow(stream, from, |from| self.log.read_slowly(stream, from))
     }
 
-    fn has_one_queue(&self) -> bool {
-        self.log.has_one_queue()
-    }
-
     fn takes_attachments(&self) -> bool {
         self.log.takes_attachments()
     }

@@ -69,7 +69,7 @@ fn functions() -> [Function; 2] {
 fn in_flight(now: Instant) -> InFlight {
     let (application, metrics) =
         (Arc::new(TwoFunctions(functions())), Arc::new(Metrics::new(&functions())));
-    let shards = crate::shards::Shards::new(SHARDS, false, 0, now);
+    let shards = crate::shards::Shards::new(SHARDS, 0, now);
     InFlight::new(GatewayId(0), application, shards, Arc::new(Backpressure::new(now)), metrics, now)
 }
 
