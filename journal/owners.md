@@ -47,7 +47,7 @@ A lost machine's teammates then have half as much again until the shares are eve
 - **The simulator found a handover that replayed epochs,** in a log without outputs, and so lost the checkpoint in flight. A member now refuses such a handover.
 - **We first let a planned move end all handovers.** A move can take minutes, so the intent now outlasts them.
 - **One owner's fast clock dragged the time,** by 5 s in a tester's run. A few owners are no majority, so the time was only carried, and the coordinators keep the latest that they hear. They now take none from such epochs. The same circle exists without handovers while half of the machines are away, and is not fixed there.
-- **A scrub that met damage ended silently after any handover,** since it took the new number for the end of its view. A tester lost data that way. The fix is in the node, which the simulator does not run, and it has no test yet.
+- **A scrub that met damage ended silently after any handover,** since it took the new number for the end of its view. A tester lost data that way. The fix is in the node, which the simulator does not run. Its test is `so_it_is_after_a_handover`.
 - **A standby that woke from a freeze of 3 s was evicted, with one healthy owner.** One peer's report of the silence was still fresh, and looked like a broken link. Before handovers, nobody stayed a member through such a freeze.
 - **The test on real processes failed by chance,** since its own restart of the workers had input screened, and there are no handovers while that lasts. It now stops the coordinators meanwhile.
 
@@ -87,10 +87,10 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 ## What remains, in order
 
 1. **The owners widen only if their engines are busy.** [At 1,000,000 calls a second](where-the-time-goes.md), four machines kept everything while each sent 170 MB/s, and 5.7M calls were refused. Input that waits or is shed should widen them too, and keep them wide.
-2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. Begin with the scrub.
+2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. Only the scrub has one so far.
 3. **A member that is cut off from the store** stayed for 22 s and more while handovers came every second, and no checkpoint completed. It is no longer made an heir, which has not been tried on real processes. The wait for its eviction still begins again whenever it enters or leaves the steps, and `detector/saves.rs` forgets a late part at each view number.
 4. **The pause.** Let shards stay with readers that stay, and let those keep their unconfirmed input. A late leader of the log should move too, since each handover reads the backlog from it.
-5. **Delete the relief.** It still serves clusters of under nine machines, and owners that answer pings but wait for a CPU. A draft is in commit 81737459. See below.
+5. **Delete the relief.** It still serves clusters of under nine machines, and owners that answer pings but wait for a CPU. A draft is in commit 0954c94b. See below.
 6. An eviction's view makes every member an owner. On the VMs, epochs then took 263 ms for 2 s. On exactly nine machines, an eviction or a relief also ends the teams. A team that has lost a machine has uneven shares for 20 s. The owners widen only once a cut shows their load, which can take a second.
 7. A new copy still comes from the store, and not from a teammate. Each machine is pinged far more often than the choice needs.
 8. Two planted bugs were not found, in 550 and 250 seeds, and are left out: a keeper without memory drops the standbys that it must store, and a member follows a handover although it has saved writes ahead. Either those guards need tests, or they are not needed.

@@ -75,7 +75,7 @@ Reading the code again showed a deadlock that no test had. An append holds room 
 ## What is left
 
 - **The gain on separate machines** has not been measured.
-- **Shards for calls that enter at their root's machine.** `Log::append_to_shards` gives several shards a record each in one request and one entry of Raft. It passes the log's conformance suite, and waits on commit 05723836 for its first user, since it adds a stored command.
+- **Shards for calls that enter at their root's machine.** `Log::append_to_shards` gives several shards a record each in one request and one entry of Raft. It passes the log's conformance suite, and waits in commit 05723836 for its first user, since it adds a stored command.
   The number of shards still cannot grow. It is part of the log's `Identity`, which every request repeats, and `check_replayable` stops at a cut with another number. A cut already takes its `ends` from the labels.
 - **Replicating parts as they come.** The leader could append a large part at once as an attachment of its own, and name its offset in the cut. That would hide most of the way to the follower behind the wait for the last machine. It is worth it only if cuts stay near a megabyte.
 - **Not waiting for the input.** The leader could complete a cut as soon as the input is *queued* ahead of it, since Raft commits in order. A part would name such records by a checksum that the gateway gave with them, and a reader would have to remember them, so as to skip them when they come.

@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use epochwright_cluster::{ControlRecord, Handover};
 use epochwright_infra::{Lease, spoil_parity};
+use epochwright_log::Stream;
 use serde_json::json;
 
 use crate::damage::limit_files;
@@ -189,6 +191,32 @@ fn an_object_that_compaction_finds_damaged_is_saved_again_from_memory() {
 /// No call comes after the damage, so nothing but a scrub reads those objects.
 #[test]
 fn damage_that_nobody_reads_is_repaired_or_saved_again() {
+    mends_unread_damage(|_| {});
+}
+
+/// Two workers form no team, so the test appends the handover itself.
+#[test]
+fn so_it_is_after_a_handover() {
+    mends_unread_damage(|rig| {
+        let newest_view = || {
+            let log = rig.log("coordinator-0");
+            log.rsplit_once("new view view=")?.1.split(' ').next()?.parse::<u64>().ok()
+        };
+        let number = eventually("a view", newest_view) + 1;
+        let partitions = eventually("the status", || rig.client.status()?["partitions"].as_u64());
+        let owners = vec![0; partitions as usize];
+        let record = ControlRecord::Handover(Handover { number, owners, reason: "a test".into() });
+        let address = rig.process("worker-0").option("--log").unwrap().parse().unwrap();
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let log = epochwright_log::connect(&address).await.unwrap();
+            log.append(Stream::Control, record.encode().into()).await.unwrap();
+        });
+        let words = format!("new view view={number} ");
+        eventually("the handover", || rig.log("worker-0").contains(&words).then_some(()));
+    });
+}
+
+fn mends_unread_damage(prepare: impl Fn(&Rig)) {
     for is_beyond_repair in [false, true] {
         let rig = Rig::start(2);
         let lines = |id: &str| {
@@ -198,6 +226,7 @@ fn damage_that_nobody_reads_is_repaired_or_saved_again() {
         };
         let replies = rig.client.insist(&lines("first"));
         rig.await_checkpoint();
+        prepare(&rig);
         // This is not the worker that audits, or that asks for checkpoints.
         for path in objects(&rig).iter().filter(|it| it.to_string_lossy().contains("-w001-")) {
             edit(path, |bytes| {
