@@ -4,7 +4,7 @@ An independent check tried the rules for [globals](globals.md), [passed values](
 
 | rule | how | result |
 |---|---|---|
-| A changed global aborts | About 60 pieces of code, three times each on a real worker: logging, `decimal`, `re`, enums, dataclasses, Pydantic, msgspec, locks, iterators, caches and finalizers | One kind of sound program always aborted ([B90](bugs/B90.md), fixed). Some changes still get past: [W171](bugs/W171.md), [W172](bugs/W172.md) and [W173](bugs/W173.md), all open |
+| A changed global aborts | About 60 pieces of code, three times each on a real worker: logging, `decimal`, `re`, enums, dataclasses, Pydantic, msgspec, locks, iterators, caches and finalizers | One kind of sound program always aborted ([B90](bugs/B90.md), fixed). Some changes still get past: [W171](bugs/W171.md), [W172](bugs/W172.md) and [W173](bugs/W173.md). The first two are since mostly fixed |
 | A value arrives as it was | 55 awkward values, by each of the test kit's ten ways | Nothing new between functions, where only an exact number changed its class |
 | Other changes are declared | Reading both hashes of code, then tests of what they seemed to miss | Several kinds of edit were not seen ([W170](bugs/W170.md)), and now are. Reading suggests three more, which are open |
 | Each integer `as` is checked | Reading only | Nothing. A cast from a float or an enum is not checked, as the rule says |

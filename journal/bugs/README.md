@@ -433,8 +433,8 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B77](B77.md) | A sound upgrade was refused if a validator around a union picks its class | fixed |
 | [W158](W158.md) | More upgrades pass that change a union's class or a conversion's member | fixed |
 | [W170](W170.md) | An upgrade missed edits of what a conversion uses | partly fixed |
-| [W171](W171.md) | A stock in a cached result never runs out | open |
-| [W172](W172.md) | Some changes to global state outlive their call | open |
+| [W171](W171.md) | A stock in a cached result never runs out | partly fixed |
+| [W172](W172.md) | Some changes to global state outlive their call | partly fixed |
 | [W173](W173.md) | A set-up with its flag in a library aborts only once | open |
 | [B90](B90.md) | Making an instance of a protocol's subclass always aborted | fixed |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |

@@ -10,5 +10,13 @@
 
 **Cause.** A context's flags are left out, since all arithmetic sets them. State in C is guarded only through its public methods. A top level runs once, so undoing it would leave the module without its entries.
 
-**Still open.** No fix was tried. Putting the flags back before each call of another entity would hide a rounding from a function that looks afterwards.
-For an import, the stricter rule is to abort and forget the module if its top level has changed earlier state.
+**Fix.** Each of these objects now falls under a rule that others already had:
+
+- A context's flags are compared like its settings, so rounding with a global context aborts. To put them back in silence before each call of another entity would hide a rounding from a function that looks afterwards.
+- Any of Python's iterators that keeps its position in C is guarded, where a list had named three packages.
+- An `RLock` is compared like a `Lock`.
+- An application does not load if it holds an object whose state is in C and whose items can be set, as an XML element's can. An element's children lie outside the memory that a stamp covers, and assignments pass no method that could be guarded.
+
+**Test.** The cases of `CONTEXT.divide`, `RLOCK`, `READER`, `RECORDS` and `PAGES` in `python/tests/test_module_state.py`. The first had been listed among the calls that commit.
+
+**Still open.** What a first import registers stays. No fix was tried. The stricter rule is to abort and forget the module if its top level has changed earlier state.

@@ -6,4 +6,12 @@
 
 **Cause.** The table is undone, and the flag is not watched.
 
-**Still open.** No fix was tried. Only a new process puts such a flag back, and a restart after each refused change would let any client of a faulty application stall the cluster.
+**Still open.** We weighed these, and built none:
+
+| option | why not |
+|---|---|
+| Restart the worker after each refused change. | Only a new process puts every flag back, but any client of a faulty application could then stall the cluster. |
+| After an undo, abort that function on that worker for good. | Its sound calls would abort on one worker and commit on another, or in a replay. And other functions also find the table empty. |
+| Keep the change, as b852ea0f did. | Later calls would see what an aborted one did, which is [K11](K11.md). |
+| Also put libraries' modules back as they were loaded. | That takes back, in part, what they have rightly set up since. A copy from the function's start would slow every call. |
+| Refuse an empty table at load. | A table that starts with one entry fails alike, and actions may fill an empty one. |

@@ -7,7 +7,8 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-from ._native import Cache, is_running, keep_for_this_run
+from ._native import Cache, is_running, keep_for_this_run, watch_result
+from ._owners import has_own_code
 from ._stored import is_identical
 
 _functools: Any = functools
@@ -46,6 +47,8 @@ def _get_for_this_run(self: Any, instance: Any, owner: type | None = None) -> An
     value = _get_cached_property(self, instance, owner)
     if instance is not None and is_running():
         keep_for_this_run(vars(instance), self.attrname)
+        if has_own_code(self.func):
+            watch_result(value, f"{type(instance).__qualname__}.{self.attrname}", instance)
     return value
 
 

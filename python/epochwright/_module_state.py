@@ -12,10 +12,31 @@ from collections import Counter
 
 from . import _native, _owners
 from ._saved import Saved
-from ._shared_objects import Search, refusal
+from ._shared_objects import ResultSearch, Search, refusal
 
 #: The most that comparing all stamps may cost. One small object costs 1 to 3.
 _MAX_COST = 20_000
+
+
+class Results:
+    """What one run of a function has put into the application's caches."""
+
+    def __init__(self, loaded: Search) -> None:
+        self.saved: list[Saved] = []
+        self.search = ResultSearch(functools.partial(_save_into, self.saved), loaded)
+
+
+def _save_into(copies: list[Saved], saved: Saved) -> None:
+    saved.save()
+    copies.append(saved)
+
+
+def _has_changed(saved: Saved) -> bool:
+    try:
+        return saved.has_changed()
+    except Exception:
+        # As an `OrderedDict` does once a key has another hash.
+        return True
 
 
 class Keeper:
@@ -50,6 +71,28 @@ class Keeper:
         if not names:
             return None
         self.last_problem = refusal(*sorted(names)[:3])
+        return self.last_problem
+
+    def watch_result(
+        self, results: Results | None, result: object, name: str, owner: object
+    ) -> Results:
+        results = results or Results(self.search)
+        if owner is None or results.search.has_seen(owner):
+            results.search.add_result(result, name)
+        return results
+
+    def check_results(self, results: Results) -> str | None:
+        """Returns why the function must abort, unless these are as they were computed."""
+        changed = next((it.name for it in results.saved if _has_changed(it)), None)
+        # The search is a cycle, and the results' finalizers must not wait for a collection.
+        results.saved.clear()
+        results.search.forget()
+        if changed is None:
+            return None
+        self.last_problem = (
+            f"a function may not change `{changed}`, which is a cached result. Keep what changes "
+            "in a field, or change a `copy.deepcopy` of the result"
+        )
         return self.last_problem
 
     def _watch(self, saved: Saved) -> None:
@@ -90,6 +133,11 @@ def obstacle() -> str | None:
         return (
             f"`{name}` holds an array that cannot be checked for changes. Make that read-only, as "
             "with `array.flags.writeable = False`"
+        )
+    for name in keeper().search.closed_collections:
+        return (
+            f"`{name}` holds a collection that cannot be checked for changes, such as an XML "
+            "element. Keep its text or plain data there instead, or make it where it is used"
         )
     for name in _own_threads():
         return (

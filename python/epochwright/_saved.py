@@ -66,9 +66,12 @@ class Saved:
         """Puts `other` where the target has `part`."""
         self._write(tuple(other if it is part else it for it in self._read()))
 
+    def has_changed(self) -> bool:
+        return not self._is_as_saved(self._read())
+
     def undo(self) -> list[str]:
         """Returns the names of what had changed."""
-        if self._is_as_saved(self._read()):
+        if not self.has_changed():
             return []
         self._write(self.contents)
         return [self.name]
@@ -156,12 +159,14 @@ class SavedSet(_SavedState):
     def _write(self, contents: _native.SetTable) -> None:
         contents.put_into(self.target)
 
+    def _is_as_saved(self, made: _native.SetTable) -> bool:
+        return {*map(id, made.members)} == {*map(id, self.contents.members)}
+
     def undo(self) -> list[str]:
         """Whether a member that came and went leaves a trace depends on its hash."""
-        made = self._read()
+        names = [self.name] if self.has_changed() else []
         self._write(self.contents)
-        is_same = {*map(id, made.members)} == {*map(id, self.contents.members)}
-        return [] if is_same else [self.name]
+        return names
 
 
 class SavedBytes(_SavedState):
@@ -191,6 +196,18 @@ class SavedLock(_SavedState):
         self.target.acquire() if contents else self.target.release()
 
 
+class SavedRecursiveLock(_SavedState):
+    """Whether this thread holds it."""
+
+    __slots__ = ()
+
+    def _read(self) -> bool:
+        return bool(self.target._is_owned())
+
+    def _write(self, contents: bool) -> None:
+        self.target.acquire() if contents else self.target._release_save()
+
+
 class SavedRandom(_SavedState):
     __slots__ = ()
 
@@ -202,13 +219,14 @@ class SavedRandom(_SavedState):
 
 
 class SavedContext(_SavedState):
-    """The settings of a `decimal.Context`. All arithmetic sets its flags."""
+    """The settings and flags of a `decimal.Context`."""
 
     __slots__ = ()
 
     def _read(self) -> dict[str, Any]:
         names = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
-        return {it: getattr(self.target, it) for it in names} | {"traps": {**self.target.traps}}
+        signals = {"traps": {**self.target.traps}, "flags": {**self.target.flags}}
+        return {it: getattr(self.target, it) for it in names} | signals
 
     def _write(self, contents: dict[str, Any]) -> None:
         for name, value in contents.items():
@@ -294,11 +312,17 @@ class SavedNames(Saved):
     def replace(self, part: object, other: object) -> None:
         self._write({name: other for name, it in self.contents.items() if it is part})
 
+    def has_changed(self) -> bool:
+        return bool(self._changed())
+
     def undo(self) -> list[str]:
-        old, new = self.contents, dict.fromkeys(self.contents, _MISSING) | self._names
-        changed = [it for it in new if old.get(it, _MISSING) is not new[it] and self._is_own(it)]
-        self._write({name: old.get(name, _MISSING) for name in changed})
+        changed = self._changed()
+        self._write({name: self.contents.get(name, _MISSING) for name in changed})
         return [f"{self.name}.{name}" for name in changed if not self._replaces_itself(name)]
+
+    def _changed(self) -> list[Any]:
+        old, new = self.contents, dict.fromkeys(self.contents, _MISSING) | self._names
+        return [it for it in new if old.get(it, _MISSING) is not new[it] and self._is_own(it)]
 
     def _replaces_itself(self, name: Any) -> bool:
         """A class that derives from a `Protocol` looks for its `__init__` when it is first used."""

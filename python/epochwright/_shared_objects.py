@@ -44,6 +44,7 @@ _CONTAINERS: dict[type, type[Saved]] = {
     random.Random: _saved.SavedRandom,
     decimal.Context: _saved.SavedContext,
     _thread.LockType: _saved.SavedLock,
+    _thread.RLock: _saved.SavedRecursiveLock,
 }
 #: These cannot change, but what they hold can.
 _HOLDERS = (
@@ -134,6 +135,11 @@ class Search:
         self._locals: list[tuple[_thread._local, str]] = []
         #: The names of those that can be written, but not saved.
         self.odd_arrays: list[str] = []
+        #: The names of those whose items are out of sight in C, and can be set without a method.
+        self.closed_collections: list[str] = []
+
+    def has_seen(self, part: object) -> bool:
+        return id(part) in self._seen
 
     def add_new_modules(self) -> None:
         new = {name: sys.modules.get(name) for name in sorted({*sys.modules} - self._modules)}
@@ -172,7 +178,7 @@ class Search:
                     kind is types.MethodWrapperType and _is_iterator(type(part.__self__))
                 ):
                     self._guard_iterator(part, name, holder)
-                elif look and id(part) not in self._seen:
+                elif look and not self.has_seen(part):
                     self._seen[id(part)] = part
                     if inner := look(part, name):
                         self._add(inner, name)
@@ -183,7 +189,7 @@ class Search:
         if holder:
             holder.replace(part, _stand_in(part, name))
             self._watch(holder)
-        if id(iterator := getattr(part, "__self__", part)) not in self._seen:
+        if not self.has_seen(iterator := getattr(part, "__self__", part)):
             self._seen[id(iterator)] = iterator
             self._save(_saved.SavedIterator(iterator, name))
 
@@ -246,7 +252,8 @@ class Search:
         is_frozen |= _pydantic.is_model(kind) and kind.model_config.get("frozen", False)
         members = [*member_names(kind), "__pydantic_private__"] if is_frozen else []
         is_holder = issubclass(kind, tuple | frozenset)
-        is_closed = any([*map(_guard_methods, kind.__mro__)])
+        closed_bases = self._close(kind)
+        is_closed = bool(closed_bases)
 
         def look(instance: Any, name: str) -> Iterable[Any] | None:
             if is_frozen and self._is_in_row:
@@ -254,6 +261,8 @@ class Search:
                 return [*(getattr(instance, it, None) for it in members), *others]
             if is_closed:
                 _closed[id(instance)] = name
+            if any("__setitem__" in vars(it) for it in closed_bases):
+                self.closed_collections.append(name)
             if container:
                 self._save(container(instance, name))
             if isinstance(instance, enum.Enum):
@@ -263,6 +272,10 @@ class Search:
             return gc.get_referents(instance) if is_holder else None
 
         return look if container or has_slots or is_holder or is_closed else None
+
+    def _close(self, kind: type) -> list[type]:
+        """Returns the bases whose methods are guarded."""
+        return [it for it in kind.__mro__ if _guard_methods(it)]
 
     def _look_at_buffer(self, instance: Any, name: str) -> None:
         """As that of a NumPy array."""
@@ -303,7 +316,35 @@ class Search:
 
     def _look_at_cache(self, cache: _native.Cache, name: str) -> None:
         self._caches.append((cache, name := f"{name.removesuffix('.cache_clear')}(...)"))
+        cache.watch_as(name)
         self._add(cache.results(), name)
+
+
+class ResultSearch(Search):
+    """Finds the parts of one run's cached results. Since they end with it, it leaves no guards."""
+
+    def __init__(self, watch: Callable[[Saved], None], loaded: Search) -> None:
+        super().__init__(watch)
+        self._loaded = loaded
+
+    def has_seen(self, part: object) -> bool:
+        return super().has_seen(part) or self._loaded.has_seen(part)
+
+    def add_result(self, result: object, name: str) -> None:
+        self._add([result], name)
+        self.run()
+
+    def forget(self) -> None:
+        vars(self).clear()
+
+    def _guard_iterator(self, part: Any, name: str, holder: Saved | None) -> None:
+        super()._guard_iterator(part, name, None)
+
+    def _close(self, kind: type) -> list[type]:
+        return []
+
+    def _look_at_cache(self, cache: _native.Cache, name: str) -> None:
+        pass
 
 
 def _look_at_proxy(proxy: Any, _: str) -> Iterable[Any]:
@@ -330,8 +371,10 @@ def _is_pythons(kind: type) -> bool:
 
 
 def _is_iterator(kind: type) -> bool:
-    is_plain = _is_pythons(kind) and _package(kind) in ("builtins", "collections", "itertools")
-    return is_plain and hasattr(kind, "__next__") and kind is not itertools.repeat
+    """Whether it is one of Python's that keeps its position in C."""
+    if not _is_pythons(kind) or _package(kind) in _LEFT_ALONE or kind is itertools.repeat:
+        return False
+    return type(vars(kind).get("__next__")) is types.WrapperDescriptorType
 
 
 def _names_of(module: object) -> dict[str, Any]:

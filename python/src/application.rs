@@ -24,7 +24,7 @@ use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
 use crate::interrupt::{self, Interruptible};
-use crate::module_state::{as_loaded, in_turn, refuse_changes};
+use crate::module_state::{as_loaded, in_turn, refuse_changed_results, refuse_changes};
 use crate::recursion::{OwnLimit, with_own_limit};
 use crate::sorted_map::MapField;
 
@@ -341,6 +341,7 @@ impl Functions {
             changes: Default::default(),
             stop: None,
             aborts: Vec::new(),
+            results: None,
             printed: Default::default(),
         };
         let run = || {
@@ -351,13 +352,14 @@ impl Functions {
             })
         };
         let returned = isolated(py, || with_unraised_aborts(py, run));
+        let changed = frame.results.take().and_then(|it| refuse_changed_results(py, it));
         let hidden = refuse_hidden_aborts(py);
         let returned = returned.and_then(|result| hidden.map_or(Ok(result), Err));
         frame.printed.flush(frame.scope);
         let stop = frame.stop.take();
         // What it holds may have finalizers.
         drop(frame);
-        stop.or(refuse_changes(py)).map_or(returned, Err).map_err(|mut stop| {
+        stop.or(refuse_changes(py)).or(changed).map_or(returned, Err).map_err(|mut stop| {
             if let Stop::Abort(abort) = &mut stop {
                 remove_addresses(&mut abort.code);
                 remove_addresses(&mut abort.message);

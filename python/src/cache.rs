@@ -1,6 +1,6 @@
 //! A `functools` cache that carries nothing from one run of a function to another.
 //!
-//! A cached function may read an entity, and its caller may change its result. So what is computed
+//! A cached function may read an entity, and a library may change its results. So what is computed
 //! inside a run goes into a table of that run, and ends with it. A run also sees what was computed
 //! outside functions, as while the application loaded, and cannot change that table.
 //!
@@ -8,6 +8,7 @@
 //! if its arguments are alike too. Outside functions this is an ordinary cache.
 
 use std::cell::{Cell, RefCell};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use pyo3::prelude::*;
@@ -15,6 +16,7 @@ use pyo3::types::{PyDict, PyInt, PyList, PyString, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, intern};
 
 use crate::frame::is_running;
+use crate::module_state::watch_result;
 use crate::recursion::{is_limit_raised, reach_limit, uncounted, with_full_limit};
 
 /// In a function, each result is computed with a recursion limit of its own, up to this depth.
@@ -150,6 +152,8 @@ pub(crate) struct Cache {
     is_typed: bool,
     /// What was computed outside functions.
     loaded: Py<Table>,
+    /// It has one if it is a part of the application's global state.
+    name: OnceLock<String>,
 }
 
 #[pymethods]
@@ -162,7 +166,8 @@ impl Cache {
         is_typed: bool,
     ) -> PyResult<Self> {
         let loaded = Table::empty(function.py(), max_size)?.unbind();
-        Ok(Self { function: function.unbind(), are_alike, max_size, is_typed, loaded })
+        let name = OnceLock::new();
+        Ok(Self { function: function.unbind(), are_alike, max_size, is_typed, loaded, name })
     }
 
     #[pyo3(signature = (*args, **kwargs))]
@@ -189,6 +194,9 @@ impl Cache {
             Err(reach_limit())
         }?;
         cache.keep(table.get(), &key, &result)?;
+        if let Some(name) = cache.name.get().filter(|_| !is_plain(&result)) {
+            watch_result(&result, name, None)?;
+        }
         Ok(result)
     }
 
@@ -198,6 +206,11 @@ impl Cache {
         let Table { entries, hits, misses, .. } = table.get();
         let size = entries.bind(this.py()).len();
         Ok((hits.load(Relaxed), misses.load(Relaxed), this.get().max_size, size))
+    }
+
+    /// From now on, a function may not change the results that it computes.
+    fn watch_as(&self, name: String) {
+        self.name.get_or_init(|| name);
     }
 
     /// Those that were computed outside functions.

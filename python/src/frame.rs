@@ -39,6 +39,8 @@ pub(crate) struct Frame<'a> {
     pub(crate) stop: Option<Stop>,
     /// The `Abort`s that were made while it ran. One that was raised counts even if it was caught.
     pub(crate) aborts: Vec<Py<PyAny>>,
+    /// The `Results` of `_module_state.py`, once the function has cached one.
+    pub(crate) results: Option<Py<PyAny>>,
     pub(crate) printed: PartialLine,
 }
 

@@ -131,7 +131,7 @@ mod _native {
         job::{JobSource, cancel_job},
         kit::MemoryCluster,
         main, memory_file,
-        module_state::{import_apart, keep_modules, set_stamp},
+        module_state::{import_apart, keep_modules, set_stamp, watch_result},
         output::{log, write_output},
         proof::Proof,
         read_only::call_read_only,

@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use pyo3::sync::MutexExt;
 use pyo3::types::{PyDict, PyTuple};
 
-use crate::frame::{apart, call_apart, is_running};
+use crate::frame::{Frame, apart, call_apart, is_running};
 use crate::stamp::{Stamp, StampList};
 
 static KEEPER: OnceLock<Keeper> = OnceLock::new();
@@ -71,6 +71,33 @@ fn differing(py: Python<'_>) -> Vec<usize> {
 pub(crate) fn refuse_changes(py: Python<'_>) -> Option<Stop> {
     let found = KEEPER.get()?.undo(py);
     STOP_FOR_IMPORT.take().or(found)
+}
+
+/// Has the running function abort if it changes this result, which it has just put into a cache. The result of
+/// a cached property counts only if its `owner` is shared.
+#[pyfunction]
+#[inline(never)]
+pub(crate) fn watch_result(
+    result: &Bound<'_, PyAny>,
+    name: &str,
+    owner: Option<&Bound<'_, PyAny>>,
+) -> PyResult<()> {
+    let (py, mut results) = (result.py(), None);
+    let Some(keeper) = KEEPER.get() else { return Ok(()) };
+    if Frame::if_running(|frame| results = frame.results.as_ref().map(|it| it.clone_ref(py))) {
+        let arguments = (results, result, name, owner);
+        let results = apart(py, || keeper.object.call_method1(py, "watch_result", arguments))?;
+        Frame::if_running(|frame| frame.results = Some(results));
+    }
+    Ok(())
+}
+
+/// How a function must end if it has changed one of the results that [`watch_result`] was given. No other
+/// function sees those, so they are compared only once.
+#[cold]
+pub(crate) fn refuse_changed_results(py: Python<'_>, results: Py<PyAny>) -> Option<Stop> {
+    let problem = KEEPER.get()?.ask(py, "check_results", (results,)).extract::<String>().ok()?;
+    Some(Stop::abort("not_deterministic", problem))
 }
 
 /// Runs `run` while no other thread runs the application's code. It must end with [`refuse_changes`].

@@ -4,6 +4,7 @@
 import abc
 import contextlib
 import copy
+import csv
 import ctypes
 import dataclasses
 import decimal
@@ -84,6 +85,16 @@ def loaded():
     return []
 
 
+@functools.cache
+def stock(item="hat"):
+    return {"left": 2, "sizes": [{"s"}], "slotted": Slotted(), "settings": Settings()}
+
+
+@functools.lru_cache(1)
+def made(code):
+    return eval(code)
+
+
 def default(items=[]):  # noqa: B006
     return items
 
@@ -128,13 +139,18 @@ class Settings:
     def total(self):
         return 5
 
+    @functools.cached_property
+    def stock(self):
+        return {"left": self.total}
+
 
 Rights = enum.Flag("Rights", "READ WRITE")
 SETTINGS, FOLDER, CONTEXT = Settings(), pathlib.PurePath("a/b"), decimal.Context()
 LOCK, EVENT, WAITING = threading.Lock(), threading.Event(), queue.Queue()
 HASH, SIMPLE, TEXT = hashlib.sha256(), queue.SimpleQueue(), io.StringIO()
 LAYERS, VIEW = ChainMap({"a": 1}), memoryview(bytearray(1))
-C_NUMBER = ctypes.c_int()
+C_NUMBER, RLOCK = ctypes.c_int(), threading.RLock()
+READER, RECORDS = csv.reader(["a", "b"]), csv.DictReader(["a", "b"], ["name"])
 BEHIND = {"a": 1}
 SHOWN, HIDDEN = types.MappingProxyType(BEHIND), types.MappingProxyType({"a": []})
 QUEUES = [OrderedDict(size=n) for n in range(300)]

@@ -77,7 +77,8 @@ class Wallet(Entity):
     ],
 )
 def test_an_aborted_call_leaves_nothing_in_a_cache(code):
-    ada = Kit(Wallet).entity(Wallet, "ada")
+    # A worker would refuse the change to the list, unless a library had cached that.
+    ada = Kit(Wallet, compare_processes="shared_list" not in code).entity(Wallet, "ada")
     with pytest.raises(Aborted, match="too_much"):
         ada.deposit_in_vain(code)
     assert ada.run(code) == 0
@@ -90,7 +91,8 @@ def test_nor_in_its_class():
 
 def test_a_callee_does_not_see_its_callers_cache():
     code = "shared_list().append(1) or [Wallet('bo').run('shared_list()'), shared_list()]"
-    assert Kit(Wallet, workers=1).entity(Wallet, "ada").run(code) == [[], [1]]
+    kit = Kit(Wallet, workers=1, compare_processes=False)
+    assert kit.entity(Wallet, "ada").run(code) == [[], [1]]
 
 
 def test_nor_its_callers_cached_property():

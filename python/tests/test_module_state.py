@@ -73,6 +73,8 @@ CHANGES = [
     ("LOCK.acquire()", "LOCK.locked()", "app.LOCK"),
     ("EVENT.set()", "EVENT.is_set()", "app.EVENT"),
     ("CONTEXT.prec += 1", "CONTEXT.prec", "app.CONTEXT"),
+    ("CONTEXT.divide(1, 3)", "CONTEXT.flags[decimal.Inexact]", "app.CONTEXT"),
+    ("RLOCK.acquire(); RLOCK.acquire()", "RLOCK._is_owned()", "app.RLOCK"),
     ("DICE.random()", "hash(DICE.getstate()[1])", "app.DICE"),
     ("STOCK['left'] = 1", "STOCK['left']", "app.STOCK"),
     ("set_up_once()", "0", "app.set_up_once"),
@@ -85,6 +87,8 @@ CHANGES = [
     ("next(TICKETS)", "0", "app.TICKETS"),
     ("next_ticket()", "0", "app.next_ticket"),
     ("draw()", "0", "app.draw"),
+    ("next(READER)", "0", "app.READER"),
+    ("next(RECORDS)", "0", "app.RECORDS"),
 ]
 LIBRARY = """
 import collections.abc, functools
@@ -197,18 +201,56 @@ def test_a_set_up_a_counter_and_a_cache_abort_alike(run: Run, code: str) -> None
         "TABLE['new'] = 1; del TABLE['new']",
         "NUMBERS.update(range(100, 200)); NUMBERS.difference_update(range(100, 200))",
         "with LOCK: RATES.get('unknown'), [*RECENT.items()], [*QUEUE]",
-        "CONTEXT.divide(1, 3), HASH.copy().update(b'a'), io.StringIO().write('a')",
+        "CONTEXT.copy().divide(1, 3), HASH.copy().update(b'a'), io.StringIO().write('a')",
         "LOG.info('sold'), str(FOLDER), hash(FOLDER), shown(1), shown('a'), Rights(3), ~Rights(1)",
         "copy.deepcopy([PLAIN, SLOTTED, STRUCT, MODEL]), MODEL.model_dump(), isinstance(1, Rule)",
         "SETTINGS.total + int(Script('a').run('', 'SETTINGS.total')) + SETTINGS.total",
         "with tracing(): traced()",
         "[price(n % 5) for n in range(50)]",
         "FlatFee().cents()",
+        "with RLOCK, decimal.localcontext(CONTEXT): CONTEXT.add(1, 2) / 7",
+        "assert stock() is stock() and stock()['settings'].stock == SETTINGS.stock",
+        "stock()['settings'].total, Script('a').run('stock()', '0'), stock()['settings'].total",
+        "copy.deepcopy(stock())['left'] -= 1; Settings().stock['left'] -= 1",
+        "made('Model()').model_dump(), str(made('FOLDER / \"c\"')), ~made('Rights(1)')",
+        "made('logging.getLogger(\"new\")').info('sold'), made('TABLE'), made('lambda: 0')()",
+        "made('__import__(\"re\").compile(\"a+\")').match('a'), made('Script(\"b\")').run('', '0')",
+        "made('pydantic.TypeAdapter(list[Model])').validate_python([{}])",
+        "functools.cache(lambda: [])().append(1)",
     ],
 )
 def test_what_changes_nothing_commits(run: Run, code: str) -> None:
     before = run(show="TABLE, NUMBERS")
     assert [run(code), run(code), run(show="TABLE, NUMBERS")] == ["0", "0", before]
+
+
+@pytest.mark.parametrize(
+    ("change", "name"),
+    [
+        ("stock()['left'] -= 1", "app.stock(...)"),
+        ("stock('cap')['sizes'][0].add('m')", "app.stock(...)"),
+        ("stock()['slotted'].value += 1", "app.stock(...)"),
+        ("stock()['settings'].tax = 1", "app.stock(...)"),
+        ("it = stock(); stock.cache_clear(); it.clear()", "app.stock(...)"),
+        ("it = stock(); Script('a').run('stock()', '0'); it.clear()", "app.stock(...)"),
+        ("Script('a').run('stock().clear()', '0')", "app.stock(...)"),
+        ("made('Model()').value += 1; made('0')", "app.made(...)"),
+        ("made('counter()')(1)", "app.made(...)"),
+        ("next(made('itertools.count()'))", "app.made(...)"),
+        ("SETTINGS.stock['left'] -= 1", "Settings.stock"),
+        ("stock()['settings'].stock['left'] -= 1", "Settings.stock"),
+    ],
+)
+def test_a_change_to_a_result_that_the_call_has_cached_aborts(
+    run: Run, change: str, name: str
+) -> None:
+    problem = (
+        f"^not_deterministic: a function may not change `{re.escape(name)}`, which is a cached"
+    )
+    for then in "pass", "raise Abort('refused')", "Script('a').run('', '0')":
+        with pytest.raises(Aborted, match=problem):
+            run(f"{change}; {then}")
+    assert run(show="stock()['left'], SETTINGS.stock") == "(2, {'left': 5})"
 
 
 def test_a_set_that_is_put_back_keeps_its_order(run: Run) -> None:
@@ -239,6 +281,12 @@ def test_the_kit_fails_the_test_and_names_the_variable() -> None:
     assert script.run("", "price(3)") == "3"
     with pytest.raises(AssertionError, match="may not change `stateful_app.COUNT`"):
         script.run("global COUNT; COUNT = 7", "0")
+
+
+def test_and_the_cached_result() -> None:
+    script = Kit(stateful_app.Script).entity(stateful_app.Script, "a")
+    with pytest.raises(AssertionError, match="may not change `stateful_app.stock"):
+        script.run("stock()['left'] -= 1", "0")
 
 
 TILL = """
@@ -293,6 +341,10 @@ def test_a_stock_a_validator_and_a_field_that_holds_a_global_abort(tmp_path: Pat
         ("ROWS = [{'price': n} for n in range(30_000)]", "`app.ROWS` is too large"),
         ("ROWS = [0] * 400_000", "`app.ROWS` is too large"),
         ("import ctypes\nROW = ctypes.py_object(1)", "`app.ROW` holds an array"),
+        (
+            "from xml.etree import ElementTree\nPAGES = [ElementTree.XML('<a><b/></a>')]",
+            "`app.PAGES` holds a collection that cannot be checked",
+        ),
         ("threading.Timer(99, lambda: 0).start()", "still running `<lambda>`"),
         (
             "def tick(): time.sleep(99)\nthreading.Thread(target=tick, daemon=True).start()",
