@@ -106,15 +106,15 @@ The tests' brokers now take names from `/etc/hosts` only. The test's checks, lim
 | with the name server | 39 to 105 | 16 | 5 | 1 |
 | without | 97 to 165 | 24 | 0 | 0 |
 
-## From half an hour to a quarter
+## From half an hour to twenty minutes
 
 **Problem.** CI took 31 to 33 minutes on 32 cores, in three phases of which two mostly waited. Nothing printed a job's CPU time, so we added that first.
-With [one log](one-log.md), the jobs take about 19,000 s of CPU time, and the build about 4,000. So 32 cores cannot take less than 12 minutes, and the rest is packing.
+With [one log](one-log.md), the jobs take about 20,000 s of CPU time, and the build about 4,000. So 32 cores cannot take less than 12.5 minutes, and the rest is packing.
 
 | change | why |
 |---|---|
 | Clippy, `product` and `packages` build in folders of their own, from the start. | They took turns at cargo's lock after the build, although they share little with it. `packages` alone takes 3,300 s of CPU time, mostly one crate after another. |
-| The quiet tests run from the start, two at a time, and the other tests with deadlines keep off ten cores. | They waited until every other job had ended. |
+| The quiet tests of the log, the gateway and containment run from the start, two at a time, and the other tests with deadlines keep off ten cores. | They waited until every other job had ended. |
 | The other tests have a slot for every two cores, instead of six. A program of quick tests takes two. | Most slow tests use about one core. |
 | Simulations run in the kernel's idle class. | It counts their cores as free when it wakes a test's thread. |
 | The longest serial check runs on eight threads, with the same seeds. | It took 610 s on one. |
@@ -122,8 +122,16 @@ With [one log](one-log.md), the jobs take about 19,000 s of CPU time, and the bu
 
 No test's faults, seeds or limits changed for this.
 
+**Result. The aim of 15 minutes is missed.** In a fresh clone on an otherwise almost idle machine, the run took 1,106 s, after about 70 s to build `xtask` itself. Three tests failed, for the first two reasons below.
+The tests that now run last add about two minutes.
+
+The longest chain was the tests' build (312 s), the Python package's (432 s, on full cores), and pytest (362 s). Building that package in a folder of its own from the start would shorten it most.
+But the cores were full for the first 15 minutes, so reaching the aim also takes less work. Nearly half of it is compiling: the server is built for the tests, the Python package and the tutorial, and twice for `packages`.
+
 **What went wrong.**
 
+- Two tests in `zones` waited in vain for a relief, although they had cores set aside. Their slow worker was evicted instead, and a busy machine relieves nobody. So `chaos` and `zones` still run last, three at a time.
+- With eleven slots, an OSD could not start. The kernel allows 65,536 asynchronous requests in all, and each OSD reserves 1,024 for each time that it opens its device. They now reserve 256.
 - We first pinned each quiet job to six cores. That is less than it had before, and the containment tests spin on more. They now may use all cores.
 - Builds were in the idle class too. The Python package then took 1,339 s to install beside the simulations, and all Python tests waited for it.
 - Priorities count only within one of the kernel's *autogroups*, and each terminal session is one. Beside builds in other sessions, the whole run got one session's share. Two such runs failed many tests with deadlines, at load averages of 250 to 600.
@@ -140,7 +148,7 @@ No test's faults, seeds or limits changed for this.
 | `a_team_sells_and_takes_checkpoints_without_its_slow_machine` | We first blamed the load. But its set-up killed the workers one by one, which turned screening on, and that bars handovers. | The set-up no longer starts screening. |
 | `a_log_that_nearly_always_fails_evicts_nobody` | The simulator's new gateway dropped replies that the checker then missed. | Fixed. |
 
-The others that failed there were run again on the same build with more CPU time, and passed. That excludes the test of the Compose file, which waited for the next full run.
+The others that failed there were run again on the same build with more CPU time, and passed. That excludes the test of the Compose file, which passed in the next full run.
 
 ### The tests that changed with the commit path
 

@@ -52,4 +52,4 @@ They failed in the same way after jobs and indexes were added, which is no regre
 - `an_osd_that_went_back_in_place_makes_no_majority_with_one_that_is_behind`: its first write, with two OSDs, timed out after 120 s. Twelve further runs did not repeat that, nor did eleven rounds of its kills with random gaps. We then forced five states. The write went through within 16 s if the returning OSD's disk counted as a copy, and in three states in which the surviving OSD had been marked down. It hung if both live OSDs were marked down before the dead one. That was a bug of the system, [H93](H93.md). The failed run kept no logs, so we cannot prove that it was the cause. Such a test now prints the nodes' logs, and which OSDs are up.
 - `calls_that_end_their_process_without_a_trace_are_set_aside`: the calls of the case `vanish` had no final replies after 120 s. That was a bug of the system, [H89](H89.md).
 
-`a_cluster_sells_without_a_zone_and_the_store_just_after_a_relief` once waited 90 s in vain for the relief that its set-up provokes, at a load average of about 60. That is not traced, and the test is unchanged.
+`a_cluster_sells_without_a_zone_and_the_store_just_after_a_relief` once waited 90 s in vain for the relief that its set-up provokes, at a load average of about 60. That is not traced, and the test is unchanged. It [failed in the same way](../test-time.md#from-half-an-hour-to-twenty-minutes) beside the builds, after its slow worker had been evicted instead.

@@ -23,7 +23,7 @@ mod tutorial;
 mod typescript;
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitCode};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
@@ -85,7 +85,14 @@ enum Task {
     Mutants(mutants::Mutants),
 }
 
-fn main() -> anyhow::Result<()> {
+/// It prints no backtrace, which would push the failed tests' names out of a log's last lines.
+fn main() -> ExitCode {
+    let Err(error) = run_task() else { return ExitCode::SUCCESS };
+    eprintln!("Error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn run_task() -> anyhow::Result<()> {
     let Arguments { task, prepared } = Arguments::parse();
     tracing_subscriber::fmt().with_target(false).without_time().init();
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;

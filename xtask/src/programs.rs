@@ -11,11 +11,12 @@ use crate::jobs::{Job, Pool, quick_test_slots, quick_tests_at_once};
 /// The packages and programs whose tests belong in [`Pool::Compute`].
 const CPU_BOUND: [&str; 4] = ["sim", "engine", "fuzz", "coordinator"];
 
-/// The slow tests, and the programs of quick ones, that a crowded machine can fail.
-const NEED_QUIET: [&str; 5] = [
-    // These count views or members, and the cluster relieves a worker that is slower than the others.
-    "chaos::",
-    "zones::",
+/// These slow tests count views or members. The cluster relieves a worker that is slower than the others, unless
+/// the whole machine is busy.
+const RUN_LAST: [&str; 2] = ["chaos::", "zones::"];
+
+/// The programs of quick tests that a crowded core can fail.
+const NEED_QUIET: [&str; 3] = [
     // These allow no failed append, and so no timeout and no election.
     "crates/log/tests/",
     // These must get much work done within a deadline of the system's.
@@ -60,6 +61,8 @@ impl TestProgram {
     fn pool(&self, subject: &str) -> Pool {
         if self.source.split(['/', '-']).any(|word| CPU_BOUND.contains(&word)) {
             Pool::Compute
+        } else if RUN_LAST.iter().any(|start| subject.starts_with(start)) {
+            Pool::Last
         } else if NEED_QUIET.iter().any(|start| subject.starts_with(start)) {
             Pool::Quiet
         } else {

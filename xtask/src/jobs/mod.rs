@@ -92,7 +92,7 @@ pub(crate) fn keep(jobs: &mut Vec<Job>, is_chosen: impl Fn(&str) -> bool) {
 
 /// Runs all the jobs, even if some fail. In each pool, those that are ready start in order.
 pub(crate) fn run(jobs: Vec<Job>) -> anyhow::Result<()> {
-    report::conclude(schedule(jobs, Instant::now()))
+    run_beside(Vec::new(), || Ok(jobs))
 }
 
 /// Runs `first` beside `prepare`, and beside the jobs that it returns. Those two lists share no pool.
@@ -102,9 +102,14 @@ pub(crate) fn run_beside(
 ) -> anyhow::Result<()> {
     let began = Instant::now();
     let first = std::thread::spawn(move || schedule(first, began));
-    let others = prepare().map(|jobs| schedule(jobs, began));
+    let others = prepare().map(|jobs| {
+        let (last, others) = jobs.into_iter().partition(|job| job.pool == Pool::Last);
+        (schedule(others, began), last)
+    });
     let mut outcomes = first.join().expect("scheduling does not panic");
-    outcomes.extend(others?);
+    let (others, last) = others?;
+    outcomes.extend(others);
+    outcomes.extend(schedule(last, began));
     report::conclude(outcomes)
 }
 
@@ -166,6 +171,7 @@ mod tests {
             job
         };
         let jobs = vec![
+            job("after all", Pool::Last, "echo 4 >> order"),
             job("last", Pool::Timed, "echo 3 >> order").taking(1000).after("next"),
             job("meant to fail", Pool::Cargo, "sleep 0.2; echo 1 >> order; exit 7"),
             job("next", Pool::Cargo, "sleep 0.1; echo 2 >> order"),
@@ -174,7 +180,7 @@ mod tests {
         let failures = run(jobs).unwrap_err().to_string();
         let details = "these jobs failed:\norphan: never ran\nmeant to fail: exit status: 7\n\n";
         assert_eq!(failures, format!("{details}In short, these failed:\norphan\nmeant to fail"));
-        assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "1\n2\n3\n");
+        assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "1\n2\n3\n4\n");
     }
 
     /// A machine that cannot spare any runs the two one after the other.

@@ -23,6 +23,8 @@ pub(crate) enum Pool {
     Timed,
     /// Tests that a crowded core can fail.
     Quiet,
+    /// Tests that even the builds and the simulations can fail. They start when all other jobs have ended.
+    Last,
     /// Jobs that run cargo in the tests' folder, where it builds one thing at a time.
     Cargo,
     /// Jobs that run cargo in a folder of their own, and so wait for no other build.
@@ -32,12 +34,13 @@ pub(crate) enum Pool {
 }
 
 impl Pool {
-    pub(super) const COUNT: usize = 5;
+    pub(super) const COUNT: usize = 6;
 
     pub(crate) fn slots(self) -> usize {
         match self {
             Self::Timed => (shared_cores().len() / CORES_PER_SLOT).max(1),
             Self::Quiet => cores().len() / MACHINE_PER_QUIET_SLOT,
+            Self::Last => (cores().len() / (2 * CORES_PER_QUIET_SLOT)).max(1),
             Self::Cargo => 1,
             Self::Apart | Self::Compute => (cores().len() / 8).max(1),
         }
@@ -47,7 +50,7 @@ impl Pool {
     pub(super) fn command(self, program: &OsStr) -> Command {
         let shared = Vec::from_iter(shared_cores().iter().map(usize::to_string)).join(",");
         let [wrapper, options @ ..] = match self {
-            Self::Quiet => return Command::new(program),
+            Self::Quiet | Self::Last => return Command::new(program),
             Self::Timed => ["taskset", "--cpu-list", &shared],
             // Other jobs wait for these, so they come before the simulations.
             Self::Cargo | Self::Apart => ["nice", "--adjustment", "15"],
