@@ -132,6 +132,17 @@ pub trait Log: Send + Sync {
         self.append(stream, record)
     }
 
+    /// Appends each record to its shard, in one request, and returns their offsets. After an error any of them
+    /// may appear. These calls are stored in their order, but in none with those of `append`.
+    /// Panics if the records together are larger than [`MAX_RECORD_BYTES`].
+    fn append_to_shards(
+        &self,
+        records: Vec<(u16, Bytes)>,
+    ) -> BoxFuture<'static, Result<Vec<Offset>, LogError>> {
+        let append = |(shard, record)| self.append(Stream::Shard(shard), record);
+        Box::pin(futures::future::try_join_all(records.into_iter().map(append)))
+    }
+
     /// Gives the leader one machine's part of a cut. It appends the cut to the control log once it has
     /// [all its parts](epochwright_assembly), unless `read` shows that their view may have ended.
     fn append_part(

@@ -28,11 +28,11 @@ pub(super) trait Addition: Serialize + Send + Sync + Sized + 'static {
 
     fn bytes(&self) -> usize;
 
-    /// The last record that this shows to be stored.
-    fn offset(outcome: &Self::Outcome) -> Option<Offset>;
+    /// The records that this shows to be stored, if the connection is that of `stream`.
+    fn stored(outcome: &Self::Outcome, stream: Stream) -> impl Iterator<Item = (Stream, Offset)>;
 
-    /// What is sent in its place to a shard.
-    fn packed(self, _is_replicated: bool) -> Self {
+    /// What is sent in its place.
+    fn packed(self, _: Stream, _is_replicated: bool) -> Self {
         self
     }
 }
@@ -48,12 +48,32 @@ impl Addition for RankedRecord {
         self.2.len()
     }
 
-    fn offset(outcome: &Offset) -> Option<Offset> {
-        Some(*outcome)
+    fn stored(outcome: &Offset, stream: Stream) -> impl Iterator<Item = (Stream, Offset)> {
+        std::iter::once((stream, *outcome))
     }
 
-    fn packed(self, is_replicated: bool) -> Self {
-        (self.0, self.1, pack(self.2, is_replicated))
+    fn packed(self, stream: Stream, is_replicated: bool) -> Self {
+        match stream {
+            Stream::Control => self,
+            Stream::Shard(_) => (self.0, self.1, pack(self.2, is_replicated)),
+        }
+    }
+}
+
+impl Addition for Vec<(u16, Bytes)> {
+    const ACTION: Action = Action::AppendToShards;
+    type Outcome = Vec<(u16, Offset)>;
+
+    fn bytes(&self) -> usize {
+        self.iter().map(|(_, record)| record.len()).sum()
+    }
+
+    fn stored(outcome: &Self::Outcome, _: Stream) -> impl Iterator<Item = (Stream, Offset)> {
+        outcome.iter().map(|&(shard, offset)| (Stream::Shard(shard), offset))
+    }
+
+    fn packed(self, _: Stream, is_replicated: bool) -> Self {
+        self.into_iter().map(|(shard, record)| (shard, pack(record, is_replicated))).collect()
     }
 }
 
@@ -65,8 +85,8 @@ impl Addition for (Part, Offset) {
         self.0.bytes()
     }
 
-    fn offset(outcome: &PartOutcome) -> Option<Offset> {
-        outcome.stored.last().map(|(_, offset)| *offset)
+    fn stored(outcome: &PartOutcome, stream: Stream) -> impl Iterator<Item = (Stream, Offset)> {
+        outcome.stored.iter().map(move |(_, offset)| (stream, *offset))
     }
 }
 
@@ -140,12 +160,12 @@ async fn run<A: Addition>(
         };
         match connection {
             Ok((connection, run)) => {
-                let confirm = |offset| server.seen.record(stream, offset, run);
-                let is_replicated = !server.servers.borrow().replicas.is_empty();
-                let pack = |record: A| match stream {
-                    Stream::Control => record,
-                    Stream::Shard(_) => record.packed(is_replicated),
+                let confirm = |outcome: &_| {
+                    A::stored(outcome, stream)
+                        .for_each(|(it, offset)| server.seen.record(it, offset, run))
                 };
+                let is_replicated = !server.servers.borrow().replicas.is_empty();
+                let pack = |record: A| record.packed(stream, is_replicated);
                 pipeline(connection, (record, waiter), &mut queue, pack, confirm).await
             }
             Err(error) => drop(waiter.outcome.send(Err(error))),
@@ -159,7 +179,7 @@ async fn pipeline<A: Addition>(
     first: (A, Waiter<A>),
     queue: &mut Queue<A>,
     pack: impl Fn(A) -> A,
-    confirm: impl Fn(Offset),
+    confirm: impl Fn(&A::Outcome),
 ) {
     let (sent, mut in_flight) = mpsc::unbounded_channel::<Waiter<A>>();
     let outgoing = &mut outgoing;
@@ -183,8 +203,7 @@ async fn pipeline<A: Addition>(
             let Some(waiter) = waiter else { return Ok(()) };
             let answer = timeout_at(waiter.deadline, incoming.receive()).await;
             let outcome: Result<A::Outcome, LogError> = answer.map_err(LogError::unavailable)??;
-            outcome.iter().filter_map(A::offset).for_each(&confirm);
-            let _ = waiter.outcome.send(outcome);
+            let _ = waiter.outcome.send(outcome.inspect(&confirm));
         }
     };
     if let Err(error) = tokio::try_join!(send, receive) {

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use super::appender::{Appender, RankedRecord};
+use super::appender::{Addition, Appender, RankedRecord};
 use super::filler::FillClient;
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
@@ -38,6 +38,7 @@ struct Client {
     appenders: BTreeMap<Stream, Appender<RankedRecord>>,
     /// Parts have their own connection, so that no other control record waits behind them.
     parts: Appender<(Part, Offset)>,
+    to_shards: Appender<Vec<(u16, Bytes)>>,
     topics: Arc<TopicClient>,
     filler: FillClient,
     runtime: Handle,
@@ -54,9 +55,10 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
         .map(|stream| (stream, Appender::start(&runtime, server.clone(), identity, stream)))
         .collect();
     let parts = Appender::start(&runtime, server.clone(), identity, Stream::Control);
+    let to_shards = Appender::start(&runtime, server.clone(), identity, Stream::Control);
     let topics = Arc::new(TopicClient::new(server.clone(), identity));
     let filler = FillClient { server: server.clone(), identity };
-    Ok(Arc::new(Client { server, identity, appenders, parts, topics, filler, runtime }))
+    Ok(Arc::new(Client { server, identity, appenders, parts, to_shards, topics, filler, runtime }))
 }
 
 impl Client {
@@ -105,6 +107,15 @@ impl Log for Client {
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
         self.appenders[&stream].append((rank, read, record))
+    }
+
+    fn append_to_shards(
+        &self,
+        records: Vec<(u16, Bytes)>,
+    ) -> BoxFuture<'static, Result<Vec<Offset>, LogError>> {
+        assert!(records.bytes() <= MAX_RECORD_BYTES, "records of {} bytes", records.bytes());
+        let stored = self.to_shards.append(records);
+        Box::pin(async { Ok(stored.await?.into_iter().map(|(_, offset)| offset).collect()) })
     }
 
     fn append_part(

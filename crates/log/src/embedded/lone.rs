@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::sleep;
@@ -12,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::cuts::Cuts;
 use super::room::{Gauge, Room};
-use super::service::{Appended, Channel, Form, Service};
+use super::service::{Appended, AppendedToShards, Channel, Form, Service};
 use super::stale_copy::Starts;
 use super::store::Store;
 use super::topics::Replicas;
@@ -70,6 +71,18 @@ impl Service for Lone {
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
         Ok(self.store.writer(channel).await?.enqueue(records).await.boxed())
+    }
+
+    async fn append_to_shards(
+        &self,
+        shards: Vec<u16>,
+        records: Vec<Bytes>,
+    ) -> Result<AppendedToShards, LogError> {
+        let mut appends = Vec::new();
+        for (shard, record) in shards.into_iter().zip(records) {
+            appends.push(self.append(&Channel::Stream(Stream::Shard(shard)), vec![record]).await?);
+        }
+        Ok(try_join_all(appends).boxed())
     }
 
     fn read(

@@ -58,7 +58,7 @@ impl Requests {
             }
             (Request::Use(identity, stream, action), _) => {
                 let service = self.greet(identity, &seen, &mut connection).await?;
-                let served = act(service, stream, action, &mut connection);
+                let served = act(service, identity, stream, action, &mut connection);
                 self.alarm.raised.run_until_cancelled(served).await.unwrap_or(Ok(()))
             }
             (Request::Topics(identity, request), _) => {
@@ -214,6 +214,7 @@ impl Requests {
 
 async fn act(
     service: Arc<dyn Service>,
+    identity: Identity,
     stream: Stream,
     action: Action,
     connection: &mut Connection,
@@ -224,6 +225,9 @@ async fn act(
             let append =
                 |(rank, read, record)| service.append_as(rank, &channel, vec![record], read);
             take_appends(connection, append).await
+        }
+        Action::AppendToShards => {
+            take_appends(connection, |records| add_to_shards(&*service, identity, records)).await
         }
         Action::AppendParts => {
             take_appends(connection, |(part, read)| add_part(&*service, part, read)).await
@@ -249,6 +253,23 @@ async fn act(
         Action::Roll => outgoing.answer(service.roll(stream).await).await,
         Action::Trim { first } => outgoing.answer(service.trim(&channel, first).await).await,
     }
+}
+
+async fn add_to_shards(
+    service: &dyn Service,
+    identity: Identity,
+    records: Vec<(u16, Bytes)>,
+) -> Result<BoxFuture<'static, Result<Vec<(u16, Offset)>, LogError>>, LogError> {
+    let (shards, records): (Vec<_>, Vec<_>) = records.into_iter().unzip();
+    let admitted = match shards.iter().find(|shard| **shard >= identity.shards) {
+        Some(shard) => Err(LogError::Refused(format!("the log has no shard {shard}"))),
+        None => service.admit(Rank::Input, records.iter().map(Bytes::len).sum(), Offset::MAX),
+    };
+    if let Err(refusal) = admitted {
+        return Ok(Box::pin(async { Err(refusal) }));
+    }
+    let offsets = service.append_to_shards(shards.clone(), records).await?;
+    Ok(Box::pin(async { Ok(shards.into_iter().zip(offsets.await?).collect()) }))
 }
 
 /// Has `queue` take each message, and answers with their outcomes in order.

@@ -35,6 +35,9 @@ pub(super) enum Form {
 /// Ends with the offset of the first record, once all are durable.
 pub(super) type Appended = BoxFuture<'static, Result<Offset, LogError>>;
 
+/// Ends with the offset of each record, once all are durable.
+pub(super) type AppendedToShards = BoxFuture<'static, Result<Vec<Offset>, LogError>>;
+
 /// One run of the log.
 #[async_trait]
 pub(super) trait Service: Send + Sync {
@@ -52,6 +55,13 @@ pub(super) trait Service: Send + Sync {
 
     /// Waits for room, and queues records that are stored together or not at all. Makes a new topic.
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError>;
+
+    /// The same for one record to each of these shards. A lone log may store some and not others.
+    async fn append_to_shards(
+        &self,
+        shards: Vec<u16>,
+        records: Vec<Bytes>,
+    ) -> Result<AppendedToShards, LogError>;
 
     /// Accounts for an append. Fails if the disks have no room for this rank, or the control log has been
     /// trimmed beyond what the sender has `read`.

@@ -63,6 +63,9 @@ pub(super) enum Action {
     /// Any number of parts of cuts follow, each with how far its sender has read the control log. Each is
     /// answered with its [outcome](crate::PartOutcome), in order.
     AppendParts,
+    /// Any number of lists of shards and their records follow. Each is answered with those shards and the
+    /// records' offsets, in order. The request's own stream does not matter.
+    AppendToShards,
 }
 
 pub(super) type Bounds = Range<Offset>;

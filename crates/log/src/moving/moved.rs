@@ -103,6 +103,16 @@ impl Log for Moved {
             .boxed()
     }
 
+    fn append_to_shards(
+        &self,
+        records: Vec<(u16, Bytes)>,
+    ) -> BoxFuture<'static, Result<Vec<Offset>, LogError>> {
+        let firsts = Vec::from_iter(records.iter().map(|it| self.first(Stream::Shard(it.0))));
+        let shift =
+            |offsets: Vec<_>| offsets.iter().zip(firsts).map(|(it, first)| it + first).collect();
+        self.log.append_to_shards(records).map(|it| it.map(shift)).boxed()
+    }
+
     fn append_part(
         &self,
         part: crate::Part,

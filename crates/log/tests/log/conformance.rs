@@ -28,6 +28,7 @@ pub(crate) async fn check(address: &LogAddress) {
     a_trim_is_exact(log, other, Stream::Shard(4)).await;
     a_reader_that_is_not_polled_is_overtaken_by_a_trim(log, Stream::Shard(5)).await;
     assert_eq!(log.bounds(Stream::Shard(7)).await, Ok(0..0), "streams are separate");
+    one_append_fills_several_shards(log, other).await;
     crate::topics::check(address).await;
 }
 
@@ -58,6 +59,35 @@ async fn appends_keep_the_order_of_their_calls(log: &dyn Log, other: &dyn Log, s
             (from..2000).map(|offset| Record { offset, bytes: numbered(offset) }).collect();
         assert_eq!(read(other, stream, from, expected.len()).await, expected);
     }
+}
+
+async fn one_append_fills_several_shards(log: &dyn Log, other: &dyn Log) {
+    let first = log.bounds(Stream::Shard(3)).await.unwrap().end;
+    let record = |shard: u16, n: u64| Bytes::from(format!("{shard} {n} ").repeat(n as usize));
+    let append = |n| {
+        log.append_to_shards(vec![
+            (7, record(7, 2 * n)),
+            (3, record(3, n)),
+            (7, record(7, 2 * n + 1)),
+        ])
+    };
+    for (n, offsets) in (0..).zip(try_join_all((0..300).map(append)).await.unwrap()) {
+        assert_eq!(offsets, [2 * n, first + n, 2 * n + 1]);
+    }
+    let refused = log.append_to_shards(vec![(7, record(7, 1)), (8, record(8, 1))]).await;
+    assert!(matches!(refused, Err(LogError::Refused(_))), "{refused:?}");
+    assert_eq!(log.append_to_shards(Vec::new()).await, Ok(Vec::new()));
+    // The second time, replicas have moved the records out of their journals.
+    for _ in 0..2 {
+        for (shard, first, wanted) in [(7, 0, 1..600), (3, first, 0..300)] {
+            let found =
+                read(other, Stream::Shard(shard), first + wanted.start, wanted.clone().count())
+                    .await;
+            assert!(found.into_iter().map(|it| it.bytes).eq(wanted.map(|n| record(shard, n))));
+        }
+        log.roll(Stream::Shard(7)).await.unwrap();
+    }
+    assert_eq!(log.bounds(Stream::Shard(7)).await, Ok(0..600));
 }
 
 async fn attachments_go_only_to_those_who_ask(log: &dyn Log) {

@@ -3,6 +3,7 @@
 //! These types are stored in the journal with `postcard`, so a variant can only be added at the end.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use openraft::EntryPayload;
@@ -36,22 +37,30 @@ pub(super) enum Command {
     Trim(Channel, Offset),
     /// Every replica deletes its journal up to here, and with it the bytes of trimmed records.
     Erase,
+    /// One record for each of these shards.
+    AppendToShards(Vec<u16>, Vec<Bytes>),
     /// All that the ledger needs of an append. It exists only in memory.
     #[serde(skip)]
-    Outline {
-        channel: Channel,
-        records: u64,
-        bytes: usize,
-        bare: Option<Bytes>,
-    },
+    Outline(Vec<Batch>),
+}
+
+/// The records that one command adds to one channel.
+#[derive(Clone)]
+pub(super) struct Batch {
+    pub(super) channel: Channel,
+    /// Their places among the command's records.
+    pub(super) records: Range<usize>,
+    pub(super) bytes: usize,
+    /// Its only record without its attachment, if it has one.
+    pub(super) bare: Option<Bytes>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Outcome {
     /// The run in which the command took effect.
     pub(super) run: Option<Run>,
-    /// The offset of an append's first record, or the index of any other command.
-    pub(super) position: Result<u64, LogError>,
+    /// The first offset of each of an append's [batches](Batch), or the index of any other command.
+    pub(super) positions: Result<Vec<u64>, LogError>,
 }
 
 impl Command {
@@ -64,17 +73,30 @@ impl Command {
     /// The same command for the ledger, without the bytes of its records.
     pub(super) fn outline(self) -> Command {
         let bytes = self.weight();
-        let Command::Append(channel, records) = self else { return self };
-        let bare = match (&channel, &records[..]) {
-            (Channel::Stream(Stream::Control), [record]) => bare_copy(record),
-            _ => None,
-        };
-        Command::Outline { channel, records: records.len() as u64, bytes, bare }
+        Command::Outline(match self {
+            Command::Append(channel, records) => {
+                let bare = match (&channel, &records[..]) {
+                    (Channel::Stream(Stream::Control), [record]) => bare_copy(record),
+                    _ => None,
+                };
+                vec![Batch { channel, records: 0..records.len(), bytes, bare }]
+            }
+            Command::AppendToShards(shards, records) => {
+                let batch = |(at, (shard, record)): (usize, (u16, Bytes))| Batch {
+                    channel: Channel::Stream(Stream::Shard(shard)),
+                    records: at..at + 1,
+                    bytes: record.len() + TUNING.embedded.append_overhead_bytes,
+                    bare: None,
+                };
+                shards.into_iter().zip(records).enumerate().map(batch).collect()
+            }
+            other => return other,
+        })
     }
 
     pub(super) fn records(&self) -> &[Bytes] {
         match self {
-            Command::Append(_, records) => records,
+            Command::Append(_, records) | Command::AppendToShards(_, records) => records,
             _ => &[],
         }
     }
@@ -105,7 +127,8 @@ impl fmt::Display for Command {
             Command::Begin { .. } => write!(f, "begin"),
             Command::Append(channel, records) => write!(f, "append {} to {channel}", records.len()),
             Command::Trim(channel, first) => write!(f, "trim {channel} to {first}"),
-            Command::Outline { channel, records, .. } => write!(f, "append {records} to {channel}"),
+            Command::AppendToShards(shards, _) => write!(f, "append to shards {shards:?}"),
+            Command::Outline(batches) => write!(f, "append to {} channels", batches.len()),
             Command::Erase => write!(f, "erase"),
         }
     }

@@ -241,7 +241,11 @@ impl Journal {
         let mut records = Vec::new();
         for (place, entry) in found.take_while(|(place, entry)| place.index == entry.log_id.index) {
             let held = command_of(entry).into_iter().flat_map(|command| command.records());
-            let wanted = place.offsets.clone().zip(held).filter(|(offset, _)| *offset >= from);
+            let wanted = place
+                .offsets
+                .clone()
+                .zip(held.skip(place.skipped))
+                .filter(|(offset, _)| *offset >= from);
             records.extend(wanted.map(|(offset, bytes)| Record { offset, bytes: bytes.clone() }));
         }
         Ok(records)

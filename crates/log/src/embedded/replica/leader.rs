@@ -23,7 +23,7 @@ use crate::embedded::cuts::Cuts;
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::room::{Gauge, Room};
-use crate::embedded::service::{Appended, Channel, Form, Service};
+use crate::embedded::service::{Appended, AppendedToShards, Channel, Form, Service};
 use crate::embedded::stale_copy::Starts;
 use crate::embedded::topics::Replicas;
 use crate::embedded::wire::{Bounds, within};
@@ -104,12 +104,19 @@ impl Leader {
         (ledger.run() == Some(self.starts.present())).then(|| read(&ledger)).ok_or_else(not_leading)
     }
 
+    /// For a command that has one position.
     async fn submit(&self, command: Command) -> Result<Appended, LogError> {
-        let (room, bytes) = match &command {
-            Command::Append(channel, _) if *channel != Channel::Stream(Stream::Control) => {
-                (&self.bulk_room, command.weight().min(TUNING.replica.bulk_window_bytes))
-            }
-            _ => (&self.control_room, command.weight()),
+        Ok(self.submit_any(command).await?.map(|positions| Ok(positions?[0])).boxed())
+    }
+
+    async fn submit_any(&self, command: Command) -> Result<AppendedToShards, LogError> {
+        let is_bulk = match &command {
+            Command::Append(channel, _) => *channel != Channel::Stream(Stream::Control),
+            other => matches!(other, Command::AppendToShards(..)),
+        };
+        let (room, bytes) = match is_bulk {
+            true => (&self.bulk_room, command.weight().min(TUNING.replica.bulk_window_bytes)),
+            false => (&self.control_room, command.weight()),
         };
         let permit = room.clone().acquire_many_owned(bytes as u32);
         let permit = self.deposed.run_until_cancelled(permit).await.ok_or_else(not_leading)?;
@@ -117,7 +124,7 @@ impl Leader {
         let position = async move {
             let outcome = outcome.await?;
             drop(permit);
-            if outcome.run == Some(run) { outcome.position } else { Err(not_leading()) }
+            if outcome.run == Some(run) { outcome.positions } else { Err(not_leading()) }
         };
         Ok(position.boxed())
     }
@@ -221,6 +228,14 @@ impl Service for Leader {
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
         self.submit(Command::Append(channel.clone(), records)).await
+    }
+
+    async fn append_to_shards(
+        &self,
+        shards: Vec<u16>,
+        records: Vec<Bytes>,
+    ) -> Result<AppendedToShards, LogError> {
+        self.submit_any(Command::AppendToShards(shards, records)).await
     }
 
     fn read(

@@ -13,7 +13,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::command::{Command, Entry, Index, LogId, Outcome, Types};
+use super::command::{Batch, Command, Entry, Index, LogId, Outcome, Types};
 use crate::embedded::folder::Identity;
 use crate::embedded::service::Channel;
 use crate::embedded::stale_copy::{Run, Start};
@@ -60,6 +60,8 @@ pub(super) struct Extent {
 pub(super) struct Place {
     pub(super) index: Index,
     pub(super) offsets: Bounds,
+    /// How many of the entry's records come before those.
+    pub(super) skipped: usize,
     bytes: usize,
     /// Its only record without its attachment, if it has one.
     pub(super) bare: Option<Bytes>,
@@ -76,34 +78,24 @@ impl Ledger {
     pub(super) fn apply(&mut self, entry: Entry) -> Outcome {
         let index = entry.log_id.index;
         self.head.applied = Some(entry.log_id);
-        let position = match entry.payload {
+        let positions = match entry.payload {
             EntryPayload::Normal(command) => self.execute(index, command),
             EntryPayload::Membership(members) => {
                 self.head.members = StoredMembershipOf::<Types>::new(self.head.applied, members);
-                Ok(index)
+                Ok(vec![index])
             }
-            EntryPayload::Blank => Ok(index),
+            EntryPayload::Blank => Ok(vec![index]),
         };
-        Outcome { run: self.run(), position }
+        Outcome { run: self.run(), positions }
     }
 
-    fn execute(&mut self, index: Index, command: Command) -> Result<u64, LogError> {
+    fn execute(&mut self, index: Index, command: Command) -> Result<Vec<u64>, LogError> {
         match command {
-            Command::Append(..) => return self.execute(index, command.outline()),
-            Command::Outline { channel, records, bytes, bare } => {
-                let extent = self.channels.entry(channel).or_default();
-                let start = extent.bounds.end;
-                extent.bounds.end += records;
-                if records > 0 {
-                    extent.places.push_back(Place {
-                        index,
-                        offsets: start..extent.bounds.end,
-                        bytes,
-                        bare,
-                    });
-                    extent.growth.send_replace(());
-                }
-                return Ok(start);
+            Command::Append(..) | Command::AppendToShards(..) => {
+                return self.execute(index, command.outline());
+            }
+            Command::Outline(batches) => {
+                return Ok(batches.into_iter().map(|it| self.add(index, it)).collect());
             }
             Command::Trim(channel, first) => {
                 let extent = self.channels.get_mut(&channel).filter(|it| first <= it.bounds.end);
@@ -121,7 +113,20 @@ impl Ledger {
             }
             Command::Erase => self.erase_before = index,
         }
-        Ok(index)
+        Ok(vec![index])
+    }
+
+    /// Returns the offset of the batch's first record.
+    fn add(&mut self, index: Index, Batch { channel, records, bytes, bare }: Batch) -> Offset {
+        let extent = self.channels.entry(channel).or_default();
+        let start = extent.bounds.end;
+        extent.bounds.end += records.len() as u64;
+        if !records.is_empty() {
+            let (offsets, skipped) = (start..extent.bounds.end, records.start);
+            extent.places.push_back(Place { index, offsets, skipped, bytes, bare });
+            extent.growth.send_replace(());
+        }
+        start
     }
 
     /// Takes the trims of a snapshot that is on its way, and has the journal emptied to make room for it.
