@@ -51,7 +51,7 @@ pub use health::wait::{CheckpointPart, EngineState, Position, StoreTest, Wait};
 pub use held_replies::HeldReplies;
 pub use messages::feed::{FedOutput, FedParts, Feed, IndexedOutput, Subscription};
 pub use messages::handshake::Handshake;
-pub use messages::preview::{Preview, shard_reader};
+pub use messages::preview::{Preview, near_shards, shard_reader};
 pub use messages::read_batch::ReadBatch;
 pub use messages::timing::{EpochTimes, FunctionSpan, Timing, TimingFrame};
 pub use messages::trace::{Stretch, Trace, TraceRecord, Work};

@@ -35,6 +35,10 @@ pub struct Lockstep {
     pub epoch: Epoch,
     /// The bytes of all message batches so far.
     pub sent_bytes: usize,
+    /// Whether the engines count as one machine, so that any epoch skips its opening if the last allows it.
+    pub skips_openings: bool,
+    /// What the last epoch said. Set it after a rollback or a move.
+    pub wants_opening: bool,
     /// Called just before each engine's step, so that a benchmark can leave out the exchange.
     pub before_step: fn(),
 }
@@ -53,7 +57,14 @@ impl Lockstep {
                 .for_each(|id| engine.install(Partition::empty(id, Secret::PUBLIC)));
             engine
         });
-        Self { engines: engines.collect(), epoch: 0, sent_bytes: 0, before_step: || {} }
+        Self {
+            engines: engines.collect(),
+            epoch: 0,
+            sent_bytes: 0,
+            skips_openings: false,
+            wants_opening: true,
+            before_step: || {},
+        }
     }
 
     /// Runs the next epoch, and returns each worker's report.
@@ -70,12 +81,14 @@ impl Lockstep {
     ) -> Vec<EpochReport> {
         self.epoch += 1;
         let workers = self.engines.len();
+        let skips_opening = self.skips_openings && !self.wants_opening && input.replay.is_none();
         let mut outboxes: Vec<Outbox> = Vec::new();
         for (me, engine) in self.engines.iter_mut().enumerate() {
             let shards = (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect();
             (self.before_step)();
             outboxes.push(engine.begin(EpochInput {
                 epoch: self.epoch,
+                skips_opening,
                 stamp: (me == 0).then_some(input.stamp),
                 shards,
                 replay: input.replay.clone(),
@@ -108,6 +121,7 @@ impl Lockstep {
             }
             if !reports.is_empty() {
                 assert!(outboxes.is_empty(), "the workers disagree on when the epoch ends");
+                self.wants_opening = reports[0].wants_opening;
                 return reports;
             }
         }

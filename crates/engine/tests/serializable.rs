@@ -35,6 +35,10 @@ const PURCHASES: u64 = 300_000;
 /// From this one on, most types are placed by a prefix of their keys.
 const PLACED: u64 = 400_000;
 
+/// From this one on, epochs skip their openings where they may. The applications are those of the seeds that are
+/// so much lower.
+const UNOPENED: u64 = 1 << 20;
+
 /// A run of one random application, with everything that was logged and answered.
 struct History {
     application: Arc<dyn Application>,
@@ -45,6 +49,8 @@ struct History {
     fingerprint: u64,
     /// The visits that reached their entities only as a sum.
     summed: u64,
+    /// The runs in epochs without an opening.
+    unopened_runs: u64,
 }
 
 #[derive(Debug, PartialEq)]
@@ -100,6 +106,9 @@ fn any_kind(seed: u64) -> RandomApplication {
 }
 
 fn record(seed: u64, workers: u16) -> History {
+    let (skips_openings, seed) = (seed >= UNOPENED, seed % UNOPENED);
+    // Few large epochs leave no call deferred.
+    let fewer = if skips_openings { 1 + seed % 8 } else { 1 };
     let (random, max_calls) = match seed {
         PLACED.. => (Arc::new(any_kind(seed).placed_by_prefix(seed)), 60),
         PURCHASES.. => {
@@ -132,13 +141,14 @@ fn record(seed: u64, workers: u16) -> History {
     };
     let application: Arc<dyn Application> = random.clone();
     let (mut cluster, rng) = (cluster(&application, workers, seed), &mut SeededRng(seed));
-    let mut history =
-        History { application, requests: vec![], epochs: vec![], fingerprint: 0, summed: 0 };
+    cluster.skips_openings = skips_openings;
+    let (requests, epochs, fingerprint, summed, unopened_runs) = Default::default();
+    let mut history = History { application, requests, epochs, fingerprint, summed, unopened_runs };
     let (mut deferred, mut audited) = (0, false);
     while deferred > 0 || !audited {
         let first = history.requests.len();
-        if cluster.epoch < if seed < ESCROW { 5 } else { 12 } {
-            for _ in 0..rng.below(max_calls) {
+        if cluster.epoch < fewer * if seed < ESCROW { 5 } else { 12 } {
+            for _ in 0..rng.below(max_calls) / fewer {
                 let (id, call) = (format!("r{}", history.requests.len()), random.random_call(rng));
                 let earlier = history.requests.get(rng.below(300) as usize).cloned();
                 history.requests.push(match (rng.below(10), earlier) {
@@ -175,6 +185,9 @@ fn record(seed: u64, workers: u16) -> History {
         let mut input = Input { stamp, shards: batches.collect(), decisions, ..Input::default() };
         let reports = cluster.run(&input);
         (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
+        input.stamp = reports[0].stamp;
+        let unopened = reports.iter().filter(|report| report.stats.skipped_opening);
+        history.unopened_runs += unopened.map(|report| report.stats.runs).sum::<u64>();
         history.summed += reports.iter().map(|report| report.stats.summed).sum::<u64>();
         history.epochs.push((input, Outcome::of(&reports)));
         assert!(cluster.epoch < 500, "seed {seed}: some transaction never finishes");
@@ -229,6 +242,21 @@ fn calls_on_predicted_rows_give_the_serial_replies_and_the_usual_digest() {
         check_against_oracle(&history, seed);
         check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
     }
+}
+
+/// A replay has an opening in every epoch.
+#[test]
+fn epochs_without_an_opening_give_the_serial_replies_and_the_usual_digest() {
+    let (mut runs, mut summed) = (0, 0);
+    for first in [0, COUNTING, DIVIDED, MAPS, TINY, ESCROW, PURCHASES, PLACED] {
+        for seed in (first..first + 100).map(|seed| UNOPENED + seed) {
+            let history = record(seed, 1 + seed as u16 % 5);
+            check_against_oracle(&history, seed);
+            check_replay(&history, seed % UNOPENED, 3);
+            (runs, summed) = (runs + history.unopened_runs, summed + history.summed);
+        }
+    }
+    assert!(runs > 10_000 && summed > 100, "only {runs} such runs, and {summed} summed visits");
 }
 
 fn check_replay(history: &History, seed: u64, workers: u16) {

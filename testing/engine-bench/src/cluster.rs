@@ -45,6 +45,7 @@ impl Workload {
         let application: Arc<dyn Application> = Arc::new((self.suite.application)());
         let placement = Placement::even(options.partitions, options.workers);
         let (mut cluster, mut ids) = (Lockstep::new(&application, &placement, monitor), 0..);
+        cluster.skips_openings = !options.always_open;
         let mut input = move |lines: &[Line]| input(lines, options.shards.into(), &mut ids);
         let mut setup = self.setup.peekable();
         while let Some(function) = setup.peek().map(|line| line.2) {

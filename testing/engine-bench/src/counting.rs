@@ -35,6 +35,7 @@ pub(crate) fn print(workloads: &[Workload], options: &Options) -> anyhow::Result
             .arg(format!("--workers={}", options.workers))
             .arg(format!("--partitions={}", options.partitions))
             .arg(format!("--shards={}", options.shards))
+            .args(options.always_open.then_some("--always-open"))
             .arg(format!("--calls={}", suite.calls))
             .arg(format!("--epochs={}", options.epochs()))
             .output()

@@ -46,6 +46,9 @@ struct Options {
     /// Shards of the input log. Each has one reader.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: u16,
+    /// Take every epoch's opening, as a cluster does whose calls do not enter on their roots' machines.
+    #[arg(long)]
+    always_open: bool,
     /// Calls in an epoch [default: 2,500, but 1,000 for the shop and 150 for TPC-C].
     #[arg(long)]
     calls: Option<NonZero<u64>>,

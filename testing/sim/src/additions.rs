@@ -45,7 +45,7 @@ pub(crate) struct Clocks {
     pub(crate) hosts: BTreeMap<ViewNumber, BTreeSet<String>>,
     /// The most machines that a view of this log has had. No run is long enough to forget one.
     pub(crate) machines: usize,
-    /// When the last worker began each epoch that has no cut yet.
+    /// When the last worker began each epoch that has no cut yet. Without an opening, only those that give it input count.
     began: BTreeMap<(ViewNumber, Epoch), Duration>,
 }
 
@@ -88,9 +88,9 @@ impl World {
     }
 
     /// Workers learn the time from an epoch's clocks before it has a cut, and it may never get one.
-    pub(crate) fn note_beginning(&self, view: ViewNumber, epoch: Epoch, at: Duration) {
+    pub(crate) fn note_beginning(&self, view: ViewNumber, epoch: Epoch, at: Option<Duration>) {
         let (log, mut clocks) = (self.log.borrow(), self.clocks.borrow_mut());
-        clocks.began.insert((view, epoch), at);
+        clocks.began.extend(at.map(|at| ((view, epoch), at)));
         let is_new = !log.cuts.contains_key(&epoch);
         if let Some(hosts) = clocks.hosts.get(&view).filter(|_| is_new) {
             let wrong = hosts.intersection(&clocks.wrong).count();

@@ -1,12 +1,15 @@
 //! Clients, with as much of a gateway as it takes to append a batch and hear its replies.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::{Preview, shard_reader};
+use epochwright_cluster::{Preview, near_shards, shard_reader};
 use epochwright_engine::testing::OwnedCall;
-use epochwright_engine::{Action, Answer, Backlog, BatchWriter, GatewayId, Reply, Request, Trend};
+use epochwright_engine::{
+    Action, Answer, Backlog, Batch, BatchWriter, GatewayId, Reply, Request, Router, Trend,
+};
 
 use crate::checker::ClientRequest;
 use crate::log::Stream;
@@ -86,7 +89,9 @@ impl World {
                 let action = call.map_or(Action::Lookup, Action::Run);
                 batch.push(&Request { ticket, id: &request.id, action });
             }
-            self.submit(Node::Gateway(gateway), batch.finish().into());
+            for (shard, record) in self.route(batch.finish().into()) {
+                self.submit(Node::Gateway(gateway), shard, record);
+            }
 
             let deadline = self.scheduler.now() + self.millis(20..2500);
             while !open.is_empty() && self.scheduler.now() < deadline {
@@ -101,9 +106,30 @@ impl World {
         }
     }
 
+    /// Mostly divides a record among shards that are read on its calls' machines. Otherwise it goes to any shard,
+    /// as it does from a gateway that has yet to read the newest view.
+    fn route(&self, record: Bytes) -> BTreeMap<u16, Bytes> {
+        let any = self.below(self.config.shards.into()) as u16;
+        let view = self.log.borrow().staffed_view().filter(|_| !self.one_in(8)).cloned();
+        let Some(view) = view else { return [(any, record)].into() };
+        let near = near_shards(&view, self.config.shards);
+        let application = crate::actions::extend(self, self.application.clone());
+        let router = Router::new(&*application, view.secret, view.placement);
+        let (batch, mut records) =
+            (Batch::verify(record).expect("a whole record"), BTreeMap::new());
+        for request in batch.requests() {
+            let near =
+                request.action.call().map_or(&[][..], |it| &near[usize::from(router.owner(&it))]);
+            let shard = near.iter().cycle().nth(any.into()).unwrap_or(&any);
+            let record = records.entry(*shard).or_insert_with(|| BatchWriter::new(batch.gateway()));
+            record.set_backlog(batch.backlog());
+            record.push(&request);
+        }
+        records.into_iter().map(|(shard, record)| (shard, record.finish().into())).collect()
+    }
+
     /// Appends a record, and mostly previews it too. Sometimes the gateway dies between the two.
-    fn submit(self: &Rc<Self>, gateway: Node, record: Bytes) {
-        let shard = self.below(self.config.shards.into()) as u16;
+    fn submit(self: &Rc<Self>, gateway: Node, shard: u16, record: Bytes) {
         let reader = self.log.borrow().staffed_view().map(|view| {
             let index = shard_reader(shard, self.config.shards.into(), view.members.len());
             machine_of(&view.members[usize::from(index)])

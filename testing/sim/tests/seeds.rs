@@ -77,6 +77,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "cuts ignored",
         "drops of large values",
         "epochs with 100 checks on one worker",
+        "epochs that ran calls without an opening",
         "fetches",
         "fetches with neighbours",
         "held replies whose view ended",

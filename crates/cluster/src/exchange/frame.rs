@@ -14,8 +14,17 @@ use crate::ViewNumber;
 pub struct StepId {
     pub view: ViewNumber,
     pub epoch: Epoch,
-    /// From 1.
+    /// From 1, or [`HAND_OUT`](Self::HAND_OUT).
     pub step: u32,
+}
+
+impl StepId {
+    /// The number of the exchange that takes the place of an opening. It stays within each machine.
+    pub const HAND_OUT: u32 = 0;
+
+    pub fn is_hand_out(self) -> bool {
+        self.step == Self::HAND_OUT
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,8 +36,9 @@ pub enum Hop {
 }
 
 impl Hop {
-    pub(super) fn next(self) -> Option<Self> {
-        [Self::Row, Self::Column, Self::FromHub].get(self as usize).copied()
+    pub(super) fn next(self, step: StepId) -> Option<Self> {
+        let next = [Self::Row, Self::Column, Self::FromHub].get(self as usize).copied();
+        next.map(|next| if step.is_hand_out() { Self::FromHub } else { next })
     }
 }
 

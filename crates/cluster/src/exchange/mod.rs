@@ -11,6 +11,9 @@
 //! - A peer can therefore lack only frames of the last two steps. Those are kept, and sent again
 //!   when a link comes back. The [`Mailbox`] ignores duplicates.
 //!
+//! A *hand-out* takes only the first hop and the last, so it stays within each machine. It is no barrier, and does
+//! not count among those two steps.
+//!
 //! Nothing here times out. Each worker reports its [`Wait`], and the coordinators remove a peer that
 //! holds up the others.
 
@@ -49,6 +52,8 @@ pub(crate) struct Exchange<F> {
     waiting: Option<Waiting<F>>,
     /// Oldest first, from the last two steps.
     sent: Vec<Frame<F>>,
+    /// The last step that it has begun, apart from hand-outs.
+    last_barrier: StepId,
     /// The last hop whose frames were sent.
     position: Option<Position>,
 }
@@ -63,7 +68,13 @@ struct Waiting<F> {
 
 impl<F: Merge> Exchange<F> {
     pub(crate) fn new(routes: Routes) -> Self {
-        Self { routes, waiting: None, sent: Vec::new(), position: None }
+        Self {
+            routes,
+            waiting: None,
+            sent: Vec::new(),
+            last_barrier: StepId::default(),
+            position: None,
+        }
     }
 
     /// Begins a step, with at most one message batch for each worker.
@@ -75,14 +86,20 @@ impl<F: Merge> Exchange<F> {
         mut send: impl FnMut(Frame<F>),
     ) {
         assert!(self.waiting.is_none(), "a step began before the last one completed");
-        let previous = self.sent.last().map(|frame| frame.step);
-        self.sent.retain(|frame| Some(frame.step) == previous);
+        self.sent.retain(|frame| frame.step >= self.last_barrier);
+        let follows_hand_out = self.position.is_some_and(|(last, _)| last.is_hand_out());
+        if step.is_hand_out() {
+            let is_near = |(to, _): &PeerBatch| self.routes.shares_hub(*to);
+            assert!(message_batches.iter().all(is_near), "a hand-out would leave its machine");
+        } else {
+            self.last_barrier = step;
+        }
 
         let (from, summary) = (self.routes.me(), Arc::new(summary));
         let message_batches = message_batches.into_iter().filter(|(_, bytes)| !bytes.is_empty());
         let message_batches =
             message_batches.map(|(to, bytes)| MessageBatch { from, to, bytes }).collect();
-        if step.step == 1 {
+        if step.step <= 1 && !follows_hand_out {
             // Spokes hear only from their hub, so this frame tells them that an epoch has begun.
             for &to in self.routes.senders(Hop::ToHub) {
                 let (hop, summary) = (Hop::ToHub, summary.clone());
@@ -96,8 +113,8 @@ impl<F: Merge> Exchange<F> {
 
     /// Completes every hop but the last whose frames have all arrived, and forwards their batches.
     pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
-        while let Some(hop) = self.waiting.as_ref().map(|held| held.hop)
-            && let Some(next) = hop.next()
+        while let Some(&Waiting { step, hop, .. }) = self.waiting.as_ref()
+            && let Some(next) = hop.next(step)
             && let Some(held) = self.receive(hop, mailbox)
         {
             self.forward(Waiting { hop: next, ..held }, &mut send);
@@ -116,6 +133,10 @@ impl<F: Merge> Exchange<F> {
     /// The frames that `peer` may still lack.
     pub(crate) fn sent_to(&self, peer: WorkerIndex) -> impl Iterator<Item = &Frame<F>> {
         self.sent.iter().filter(move |frame| frame.to == peer)
+    }
+
+    pub(crate) fn routes(&self) -> &Routes {
+        &self.routes
     }
 
     pub(crate) fn position(&self) -> Option<Position> {

@@ -115,6 +115,16 @@ impl Routes {
         self.hubs[self.hub_of[usize::from(self.me)]]
     }
 
+    /// Whether a hand-out reaches that worker from this one.
+    pub(crate) fn shares_hub(&self, worker: WorkerIndex) -> bool {
+        self.hub_of[usize::from(worker)] == self.hub_of[usize::from(self.me)]
+    }
+
+    /// For each worker, the number of its hub.
+    pub(crate) fn hub_numbers(&self) -> &[usize] {
+        &self.hub_of
+    }
+
     /// The others whose hub this worker is.
     pub(crate) fn spokes(&self) -> &[WorkerIndex] {
         self.receivers(Hop::FromHub)

@@ -5,6 +5,9 @@ use bytes::Bytes;
 use epochwright_engine::{Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::View;
+use crate::exchange::Routes;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
     pub shard: u16,
@@ -25,6 +28,14 @@ impl Preview {
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         postcard::from_bytes(bytes).map_err(|_| Malformed("preview"))
     }
+}
+
+/// For each worker of a view, the shards from which its calls reach it without an opening. It may have none.
+pub fn near_shards(view: &View, shards: u16) -> Vec<Vec<u16>> {
+    let routes = Routes::of(view, 0);
+    let hubs = routes.hub_numbers();
+    let hub_of = |shard| hubs[usize::from(shard_reader(shard, shards.into(), hubs.len()))];
+    hubs.iter().map(|hub| (0..shards).filter(|shard| hub_of(*shard) == *hub).collect()).collect()
 }
 
 /// Spreads the shards evenly, from the last worker down, since worker 0 has the cuts to write.

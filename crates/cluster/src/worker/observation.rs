@@ -26,6 +26,8 @@ pub enum Observation {
     Began {
         epoch: Epoch,
         at: Duration,
+        /// It has an opening, or this worker gives it input. Either way its time must be recent now.
+        takes_calls: bool,
     },
     /// One of its steps was delivered.
     Step {

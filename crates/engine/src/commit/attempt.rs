@@ -65,6 +65,8 @@ pub(crate) struct Attempt {
     /// One of its runs lacked an entity, so it is eligible for a second dry run.
     lacks: bool,
     second_dry_run: Option<SecondDryRun>,
+    /// It was deferred only because it came to need visits after they had been sent.
+    has_only_spread: bool,
 }
 
 /// The extra input that a second dry run gets.
@@ -163,6 +165,7 @@ impl Attempt {
             is_waiting: false,
             lacks: false,
             second_dry_run: None,
+            has_only_spread: false,
         }
     }
 
@@ -203,6 +206,13 @@ impl Attempt {
         }
     }
 
+    /// Whether it is deferred, and should not simply run again at its root. Each call gets one such try.
+    pub(super) fn needs_opening(&self) -> bool {
+        let is_like_new =
+            self.has_only_spread && !self.lacks && self.transaction.order.lane() == Lane::New;
+        matches!(self.status, Status::Deferred(lane) if lane == Lane::Serial || !is_like_new)
+    }
+
     /// The entities that the plan should name.
     pub(crate) fn hints(&self) -> Option<&Footprint> {
         let has_run = matches!(self.status, Status::Finished(_)) && !self.must_finish;
@@ -211,6 +221,7 @@ impl Attempt {
 
     pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
         self.is_waiting = reason.is_wait();
+        self.has_only_spread = matches!(reason, DeferReason::Spreads);
         if self.is_waiting {
             // Without a footprint it gets no copies, and must find them all again.
             let starts_over = self.footprint.bytes() == 0;

@@ -123,6 +123,8 @@ pub(crate) enum Message<'a> {
     /// To an entity's owner, beside a `Fetch`: get these large values from the store first. In a
     /// replay it also means that they must be sent, however large they are.
     Await(KeyRef<'a>, CopyExtent),
+    /// A message batch for the owner of some IDs, in an epoch without an [opening](crate::epoch::opening).
+    Requests(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The entities whose large values should be in memory before these message batches are answered.
@@ -301,6 +303,13 @@ impl Commit {
         }
     }
 
+    /// Whether the next epoch should bring copies, or new grants.
+    pub(crate) fn wants_opening(&mut self) -> bool {
+        self.attempts().any(|attempt| attempt.needs_opening())
+            || self.optimistic.worth_lending(&self.entities).next().is_some()
+            || self.optimistic.escrow.own().any(|(entity, _)| self.entities[entity].was_needed)
+    }
+
     /// Those of `all` that count if their transactions have finished.
     pub(crate) fn diagnostics<'a>(
         &'a self,
@@ -436,6 +445,7 @@ impl Commit {
                 }
                 Message::Unfinished(packed) => self.serial.enqueue(&packed, cx),
                 Message::Offer(_) | Message::Await(..) => {}
+                Message::Requests(_) => unreachable!("the requests were taken out"),
             }
         }
         if cx.policy.huge_writes.is_huge(returned) {

@@ -19,7 +19,7 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
 use crate::model::map::Spans;
 use crate::model::reply::SET_ASIDE;
-use crate::model::transaction::{Lane, Order, Transaction};
+use crate::model::transaction::{Lane, Order, PackedTransaction, Transaction};
 use crate::run::{CopyRequest, Footprint};
 use crate::state::Mark;
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
@@ -153,6 +153,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
     if !timers.is_empty() {
         outbox.send(0, &Message::Timers(timers.clone()));
     }
+    outbox.summary.wants_opening = commit.wants_opening();
     outbox.summary.serial_footprints.extend(serial_footprints.finish());
     commit::make_offers(&mut outbox);
     *cx.outbox = outbox;
@@ -236,6 +237,18 @@ pub(crate) fn receive<'a>(
         sublanes,
         plan: Plan::encode(exceptions, &timers, &hints),
     }
+}
+
+/// The calls that go on to the next epoch at this worker's roots, each with its place in it.
+pub(crate) fn staying(commit: &mut Commit, time: u64) -> Vec<Transaction> {
+    let deferred = commit.attempts().filter(|it| it.status == Status::Deferred(Lane::Retry));
+    // The owner of an ID drops a call that has expired.
+    let calls = deferred.map(|it| it.transaction.pack()).filter(|it| {
+        !(it.order.is_timer() || it.expires.is_some_and(|second| expiry::has_passed(second, time)))
+    });
+    calls
+        .map(|it| PackedTransaction { order: it.order.deferred(Lane::Retry), ..it }.unpack())
+        .collect()
 }
 
 pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {

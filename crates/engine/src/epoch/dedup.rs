@@ -65,7 +65,8 @@ pub(crate) struct DedupOptions<'a> {
 }
 
 impl Requests {
-    /// Takes up the deferred calls, which are in order, and sends them to run again.
+    /// Takes up the deferred calls, which are in order, and sends them to run again unless their roots
+    /// have kept them.
     pub(crate) fn resume(
         deferred: Vec<Admitted>,
         repeat_room: &Reservation,
@@ -78,13 +79,12 @@ impl Requests {
             let (id, call) = bytes.split_at(claim.id_length as usize);
             let hash = RequestHash::of(&context.state.secret, id);
             let checked = postcard::from_bytes(call).expect("it was encoded on admission");
-            dispatch::send_call(
-                claim.order,
-                (hash, expiry::of(id)),
-                claim.history,
-                checked,
-                context,
-            );
+            if context.directives.skips_opening {
+                assert_eq!(claim.order.lane(), Lane::Retry, "the serial lane needs an opening");
+            } else {
+                let name = (hash, expiry::of(id));
+                dispatch::send_call(claim.order, name, claim.history, checked, context);
+            }
             requests.push(hash.short(), id, call, claim);
         }
         requests

@@ -1,4 +1,4 @@
-//! An epoch's first step.
+//! An epoch's [opening](crate::epoch::opening), or what it does in place of one.
 //!
 //! A shard's reader sends each call to the owner of its ID and to the owner of its root at once.
 //! The one decides whether it counts ([`dedup`](crate::epoch::dedup)), and the other whether it runs
@@ -13,7 +13,7 @@ use crate::model::expiry::{self, Second};
 use crate::model::request::CheckedCall;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
 use crate::run::erasure::{ERASER, Erasure};
-use crate::step::outbox::{likely_messages, messages};
+use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::{Action, Batch, Client, PeerBatch, Refusal, Refusals, Request, RequestHash};
 
 /// A request on its way to the owner of its ID, or an [`Erasure`] to the owner of its entity.
@@ -47,8 +47,17 @@ pub(crate) struct Dispatched<'a> {
     pub(crate) erasures: Vec<Erasure>,
 }
 
-/// Sends the requests of one shard.
-pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx: &mut Context) {
+/// Sends the requests of one shard. Without an opening, all but the transactions are `postponed`.
+pub(crate) fn send_input(
+    (shard, batches): (u16, &[Batch]),
+    refusals: &Refusals,
+    postponed: &mut OutboxBuilder,
+    cx: &mut Context,
+) {
+    let mut send = |hash, arrival, cx: &mut Context| {
+        let outbox = if cx.directives.skips_opening { &mut *postponed } else { &mut *cx.outbox };
+        outbox.send(cx.state.owner(hash), &Message::Arrival(arrival));
+    };
     let first = u8::try_from(shard).expect("at most 256 shards");
     let mut slots = (Slot::from(first)..Order::FIRST_TIMER).step_by(256);
     for batch in batches {
@@ -62,7 +71,7 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
                 let entity = Erasure::parse(request).map(|it| it.entity(&cx.state.secret));
                 if let Some(entity) = entity {
                     let arrival = Arrival { slot, gateway, hash, refusal: None, request };
-                    cx.outbox.send(cx.state.owner(entity.hash()), &Message::Arrival(arrival));
+                    send(entity.hash(), arrival, cx);
                 }
                 continue;
             }
@@ -82,7 +91,7 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
             // A check goes last, so that it finds a first attempt that is in the same epoch.
             let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };
             let arrival = Arrival { slot, gateway, hash, refusal, request };
-            cx.outbox.send(cx.state.owner(hash.short()), &Message::Arrival(arrival));
+            send(hash.short(), arrival, cx);
         }
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod dispatch;
 pub(crate) mod events;
 mod failed_timers;
 pub(crate) mod indexes;
+pub(crate) mod opening;
 pub(crate) mod repeats;
 pub(crate) mod reply_lookup;
 pub(crate) mod reports;

@@ -368,9 +368,14 @@ impl Reads {
         }
     }
 
+    /// Whether some read may want to hold the next epoch, which takes an opening.
+    fn may_hold(&self) -> bool {
+        self.unfinished.values().any(|it| it.has_restarted && !it.awaits_store)
+    }
+
     /// Chooses the read that may hold the new epoch.
     pub(crate) fn begin_epoch(&mut self, directives: &Directives, monitor: &dyn Monitor) {
-        if directives.is_replay() {
+        if directives.is_replay() || directives.skips_opening {
             return;
         }
         let restarted = self.unfinished.values().filter(|it| it.has_restarted && !it.awaits_store);
@@ -431,6 +436,7 @@ impl Reads {
             read.fetch(present, |key, message| builder.send(cx.state.owner(key.hash()), message));
             outbox.summary.pins.merge(Pins::of(read.snapshot.map(|snapshot| snapshot.epoch)));
         }
+        outbox.summary.wants_opening |= self.may_hold();
         outbox.summary.waits_for_read = self.holds_epoch(&*cx.runner.monitor);
         for (worker, read) in self.isolated_retries.drain(..) {
             let Waiter { gateway, ticket, .. } = read.waiter;

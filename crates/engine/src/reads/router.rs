@@ -1,4 +1,4 @@
-//! Lets a gateway send each read to the owner of its entity. Any other worker would do, but slower.
+//! Lets a gateway send each read or call towards the owner of its root. Any other worker would do, but slower.
 
 use crate::run::Catalog;
 use crate::{Application, Call, Placement, Secret, WorkerIndex};
@@ -16,8 +16,7 @@ impl Router {
     }
 
     pub fn owner(&self, call: &Call<'_>) -> WorkerIndex {
-        let function = self.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
-        let hash = self.catalog.entity(function, call.key.as_bytes()).hash();
+        let hash = self.catalog.root_of(call).hash();
         self.placement.owners[self.placement.partition_of(hash) as usize]
     }
 }

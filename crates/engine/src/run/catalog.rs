@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::model::application::live_types;
 use crate::model::key::{EntityKey, KeyHead, TypeTag};
 use crate::model::timer::Timer;
-use crate::{Application, FieldId, Function, FunctionId, Secret, TypeSchema};
+use crate::{Application, Call, FieldId, Function, FunctionId, Secret, TypeSchema};
 
 pub(crate) struct Catalog {
     functions: Vec<(Function, KeyHead)>,
@@ -96,6 +96,11 @@ impl Catalog {
     pub(crate) fn type_name(application: &dyn Application, tag: TypeTag) -> Option<&str> {
         let found = live_types(application).find(|declared| Self::tag(&declared.stored) == tag);
         found.map(|declared| &*declared.name)
+    }
+
+    pub(crate) fn root_of(&self, call: &Call<'_>) -> EntityKey {
+        let function = self.find(call.entity.as_bytes(), call.function.as_bytes());
+        self.entity(function, call.key.as_bytes())
     }
 
     /// The entity that `function` runs on when called with `key`, which is UTF-8.

@@ -44,6 +44,8 @@ pub(crate) struct Directives {
     pub(crate) dry_runs_deferred: bool,
     /// See [`EpochInput::is_from_earlier_release`].
     pub(crate) is_from_earlier_release: bool,
+    /// See [`EpochInput::skips_opening`].
+    pub(crate) skips_opening: bool,
     /// The worker that runs the serial lane, or its first sublane. A replay or an isolated retry
     /// may have to fetch any entity, so the lane is then not divided.
     pub(crate) serial_worker: WorkerIndex,
@@ -75,6 +77,7 @@ impl Directives {
                 .min(workers - 1),
             dry_runs_deferred: replay.is_some() && !epoch_input.skips_repeats,
             is_from_earlier_release: epoch_input.is_from_earlier_release,
+            skips_opening: epoch_input.skips_opening,
             replay,
             timers,
             hints,

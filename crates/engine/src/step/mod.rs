@@ -28,6 +28,9 @@ use crate::{
 #[derive(Debug, Default)]
 pub struct EpochInput {
     pub epoch: Epoch,
+    /// The same on every worker. The last epoch must not have [wanted](EpochReport::wants_opening) one, and the
+    /// first outbox then goes only to the [owners of the calls' roots](crate::Engine::root_owner).
+    pub skips_opening: bool,
     /// Given by worker 0 alone, and passed on by the engine.
     pub stamp: Option<Stamp>,
     /// The records of each shard that this worker reads, in order. A shard has exactly one reader,
@@ -94,6 +97,8 @@ pub struct StepSummary {
     pub(crate) store_is_late: bool,
     /// The epochs whose state some read still needs.
     pub(crate) pins: Pins,
+    /// The next epoch needs an [opening](crate::epoch::opening), if this step is the last.
+    pub(crate) wants_opening: bool,
     /// How many workers were idle. The remaining fields summarize their offers.
     pub(crate) quiet: u16,
     /// It lacks the entities in escrow, whose final rows follow from `totals`.
@@ -108,7 +113,8 @@ pub struct StepSummary {
 }
 
 impl StepSummary {
-    /// Moves the epoch's time forward to `time`, on every worker alike, after the first step.
+    /// Moves the epoch's time forward to `time`, on every worker alike, after the first step. An epoch
+    /// without an opening has run by then, so the time is that of the next.
     ///
     /// Without a time it stands still: no timer starts, and a transaction that reads the time or sets a
     /// timer is shed. The plan records both, so a replay need not know.
@@ -117,6 +123,11 @@ impl StepSummary {
         if let Some((stamp, time)) = self.stamp.as_mut().zip(time) {
             stamp.time = stamp.time.max(time);
         }
+    }
+
+    /// Asks for an opening in the next epoch, in case this step is the last.
+    pub fn want_opening(&mut self) {
+        self.wants_opening = true;
     }
 
     /// Order and grouping do not matter, but each worker's summary must be merged exactly once.
@@ -133,6 +144,7 @@ impl StepSummary {
         self.serial_busy |= other.serial_busy;
         self.short_of_memory |= other.short_of_memory;
         self.store_is_late |= other.store_is_late;
+        self.wants_opening |= other.wants_opening;
         self.pins.merge(other.pins);
         self.quiet += other.quiet;
         self.serial_footprints.extend_from_slice(&other.serial_footprints);
@@ -200,6 +212,8 @@ pub struct EpochReport {
     pub deferred: u64,
     /// The most epochs that a transaction finished in this one took, in the whole cluster.
     pub max_epochs: u32,
+    /// The next epoch must not skip its opening. It is the same on every worker.
+    pub wants_opening: bool,
     /// Encoded [`Reply`](crate::Reply)s. They must not be sent before the epoch's cut is accepted.
     pub replies: Vec<(GatewayId, Bytes)>,
     /// Those that this worker's entities emitted. The same holds for them.
@@ -213,7 +227,9 @@ pub struct EpochReport {
 /// What one worker counted in one epoch, for metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EpochStats {
+    /// Those across machines, so without a hand-out.
     pub steps: u32,
+    pub skipped_opening: bool,
     pub committed: u64,
     pub aborted: u64,
     pub duplicates: u64,

@@ -152,7 +152,10 @@ impl Script {
             Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),
             Message::Return(key, _) => Some(format!("returns {}", name(key))),
             Message::Await(key, _) => Some(format!("waits for the values of {}", name(key))),
-            Message::Aborted(..) | Message::Unfinished(_) | Message::Offer(_) => None,
+            Message::Aborted(..)
+            | Message::Unfinished(_)
+            | Message::Offer(_)
+            | Message::Requests(_) => None,
         });
         let failures = summary.failures.iter();
         let failures =

@@ -37,7 +37,7 @@ impl EpochTimer {
             (&Observation::Taken { gateway, first_ticket, read_at }, _) => {
                 self.taken.entry(gateway).or_default().push((first_ticket, read_at));
             }
-            (&Observation::Began { epoch, at }, _) => {
+            (&Observation::Began { epoch, at, .. }, _) => {
                 self.senders = self.taken.keys().copied().collect();
                 let taken = std::mem::take(&mut self.taken).into_iter();
                 gateways.send_later(

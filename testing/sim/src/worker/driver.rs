@@ -273,9 +273,9 @@ impl Driver {
             Effect::Observe(Observation::Home(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }
-            Effect::Observe(Observation::Began { epoch, at }) => {
+            Effect::Observe(Observation::Began { epoch, at, takes_calls }) => {
                 let view = self.worker.condition().view;
-                world.note_beginning(view, epoch, at);
+                world.note_beginning(view, epoch, takes_calls.then_some(at));
             }
             Effect::Observe(Observation::MemoryUse { standbys, .. }) => {
                 host.process.standbys.set(standbys)
@@ -310,6 +310,9 @@ impl Driver {
                 }
             }
             Effect::Observe(Observation::Epoch { stats, .. }) => {
+                if stats.skipped_opening && stats.runs > 0 {
+                    world.count("epochs that ran calls without an opening");
+                }
                 if stats.serial > 0 {
                     world.count("epochs with a serial lane");
                 }

@@ -18,10 +18,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Batch, Epoch, Refusals, WorkerIndex};
+use epochwright_engine::{Batch, Call, Epoch, Refusals, WorkerIndex};
 
 use super::shard::Shard;
 use crate::control::encoding::parts::Label;
+use crate::exchange::Routes;
 use crate::overload::{EpochSizer, Usage};
 use crate::worker::{Context, Effect, Halt, Wake};
 use crate::{Cut, Preview, View, Wait, shard_reader};
@@ -76,6 +77,12 @@ impl InputReader {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.shards.iter().all(Shard::is_empty)
+    }
+
+    /// Whether any waiting call has its root beyond the reach of a hand-out.
+    pub(crate) fn has_far_calls(&mut self, cx: &Context, routes: &Routes) -> bool {
+        let is_near = |call: &Call| routes.shares_hub(cx.engine.root_owner(call));
+        self.shards.iter_mut().any(|shard| shard.has_far_calls(is_near))
     }
 
     pub(crate) fn awaits_record(&self) -> bool {

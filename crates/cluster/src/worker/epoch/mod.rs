@@ -10,6 +10,7 @@ pub(super) mod fetches;
 pub(super) mod input_reader;
 pub(super) mod load_meter;
 pub(super) mod membership;
+mod opening;
 mod part_writer;
 pub(super) mod publisher;
 pub(super) mod read_queue;

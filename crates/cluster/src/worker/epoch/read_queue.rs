@@ -47,6 +47,9 @@ pub(crate) struct ReadQueue {
     last_step_at: Duration,
     /// No worker began the running epoch before this, so the epoch's time is no older.
     earliest_start: Duration,
+    /// The same for the last vote on the time. It differs in an epoch without an opening, which has the time
+    /// of the vote before.
+    earliest_vote: Duration,
     /// The same for the last new epoch of this view, if one has finished.
     state_time: Option<Duration>,
 }
@@ -102,8 +105,9 @@ impl ReadQueue {
 
     /// Other workers may have begun it long ago, but not before this one's last step in the
     /// previous epoch.
-    pub(crate) fn epoch_begins(&mut self) {
-        self.earliest_start = self.last_step_at;
+    pub(crate) fn epoch_begins(&mut self, has_opening: bool) {
+        let before = std::mem::replace(&mut self.earliest_vote, self.last_step_at);
+        self.earliest_start = if has_opening { self.last_step_at } else { before };
     }
 
     pub(crate) fn epoch_finished(&mut self) {

@@ -165,6 +165,13 @@ impl Screening {
         }
     }
 
+    /// Whether input may have to wait here, or is being watched.
+    pub(crate) fn is_in_use(&self, cx: &Context, running_for: Duration) -> bool {
+        !(matches!(self.stage, Stage::Closed) && self.waiting.is_empty())
+            || screens_all(cx, running_for)
+            || cx.history.log().quarantine().screens_some()
+    }
+
     /// Whether timers wait to be screened, so that starting more would not help.
     pub(crate) fn has_timers(&self) -> bool {
         !self.timers.is_empty()

@@ -78,6 +78,11 @@ pub(crate) struct EpochStatus {
 }
 
 impl EpochStatus {
+    /// Whether some worker can take only part of what calls may write.
+    pub(crate) fn limits_writes(&self) -> bool {
+        self.full || self.awaits_compaction || !self.blocked_topics.is_empty()
+    }
+
     pub(crate) fn usage(&self) -> &Usage {
         self.usage.as_ref().expect("every worker tells it")
     }

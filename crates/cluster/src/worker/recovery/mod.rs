@@ -213,7 +213,7 @@ impl Recovery {
         replicas: &mut Replicas,
     ) -> Result<bool, Halt> {
         if !self.membership.is_between_epochs() {
-            return match self.membership.next_step(cx, steps, pressure) {
+            return match self.membership.next_step(cx, steps, pressure, |_, _| true) {
                 StepOutcome::Waiting => Ok(false),
                 StepOutcome::Stepped => Ok(true),
                 StepOutcome::Finished(report, _) => self.finish_epoch(cx, *report).map(|()| true),

@@ -131,6 +131,7 @@ impl Running {
             status,
         );
         self.streaming = status.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
+        self.opening.epoch_finished(cx, &report, status);
         self.awaits_store = status.has_reply_lookups;
         self.schedule.is_wanted_for_memory = status.full;
         let reply_bytes: usize = report.replies.iter().map(|(_, frame)| frame.len()).sum();

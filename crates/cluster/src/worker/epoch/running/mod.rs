@@ -18,6 +18,7 @@ use super::carryover::{Carryover, Steps};
 use super::confirm::Unconfirmed;
 use super::cut_writer::CutWriter;
 use super::membership::{Membership, StepOutcome};
+use super::opening::Opening;
 use super::part_writer::PartWriter;
 use super::publisher::Publisher;
 use super::recorder::Recorder;
@@ -86,6 +87,7 @@ pub(crate) struct Running {
     streaming: bool,
     /// In the last epoch, some worker had requests that wait for the store.
     awaits_store: bool,
+    opening: Opening,
     /// In the last epoch, worker 0 asked for a drain, so that another version can take over.
     is_handing_over: bool,
     /// What the last epoch's cut said.
@@ -159,6 +161,7 @@ impl Running {
             is_hurried: false,
             streaming: false,
             awaits_store: false,
+            opening: Opening::default(),
             is_handing_over: false,
             quiesced: false,
             is_refused: false,
@@ -281,7 +284,11 @@ impl Running {
         } else if !(self.membership.relay(cx, &mut parts.steps.mailbox)
             || self.begin_reads(cx, parts))
         {
-            match self.membership.next_step(cx, parts.steps, parts.pressure) {
+            let is_hindered = self.is_hindered(cx, parts);
+            let wants_opening = |cx: &Context, membership: &mut Membership| {
+                is_hindered || self.opening.is_wanted(cx, membership)
+            };
+            match self.membership.next_step(cx, parts.steps, parts.pressure, wants_opening) {
                 StepOutcome::Waiting => return None,
                 StepOutcome::Stepped => {}
                 StepOutcome::Finished(report, status) => {

@@ -52,6 +52,7 @@ impl Running {
         let is_screening = self.screening.needs_epoch(self.membership.epoch());
         if has_input
             || self.streaming
+            || self.opening.is_skipped()
             || (is_screening && !self.awaits_store)
             || cx.engine.has_finished_lookups()
             || cx.engine.has_reads()
@@ -75,6 +76,12 @@ impl Running {
         tasks.into_iter().flatten().min().map(|at| at.max(soonest))
     }
 
+    /// Whether this worker's input needs more care than an epoch without an opening gives it.
+    pub(super) fn is_hindered(&self, cx: &Context, parts: &Parts) -> bool {
+        let running_for = cx.now.elapsed.saturating_sub(self.admission.began);
+        !parts.has_log_space() || self.screening.is_in_use(cx, running_for)
+    }
+
     pub(super) fn begin_epoch(&mut self, cx: &mut Context, parts: &mut Parts) {
         let (now, epoch) = (cx.now.elapsed, self.membership.epoch() + 1);
         let first = self.cut_writer.is_some();
@@ -82,7 +89,9 @@ impl Running {
         let usage = std::mem::take(&mut self.membership.input_reader.usage);
         let is_full = self.is_full(cx);
         let admission = self.admission.report(cx, parts.carryover, usage, is_full);
-        let takes_input = self.admission.takes_input(cx, self.is_draining(cx, parts));
+        let is_hindered = self.is_hindered(cx, parts);
+        let takes_input = self.opening.begin(cx, &mut self.membership, is_hindered)
+            && self.admission.takes_input(cx, self.is_draining(cx, parts));
         let starts_work = takes_input && parts.has_log_space();
         self.admission.is_stopped = !starts_work;
         let (shards, refusals) = if takes_input {
@@ -97,7 +106,7 @@ impl Running {
             Default::default()
         };
         self.last_start = now;
-        parts.steps.reads.epoch_begins();
+        parts.steps.reads.epoch_begins(!self.opening.is_skipped());
         let (events, blocked_topics) = self.publisher.report(cx);
         let checkpoint = first && self.schedule.due(&cx.settings).is_some_and(|due| due <= now);
         let lost = (checkpoint && self.keeps_what_it_owns)
@@ -142,6 +151,7 @@ impl Running {
         let starts_timers = starts_work && !self.screening.has_timers();
         let epoch_input = EpochInput {
             epoch,
+            skips_opening: self.opening.is_skipped(),
             stamp,
             shards,
             refusals,
