@@ -6,8 +6,9 @@ use std::time::Instant;
 
 use epochwright_cluster::{ControlLog, Preview};
 use epochwright_log::{Log, Stream};
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::held::Held;
@@ -48,17 +49,17 @@ impl Dispatcher {
         let mut failing = vec![false; log.shards().into()];
         loop {
             let (now, in_flight_before) = (Instant::now(), appends.len());
-            while let Some((shard, record)) = in_flight.next_record(now) {
-                let record = bytes::Bytes::from(record);
-                // Tasks run in the order in which they are woken. An epoch that takes the preview waits
-                // for the append, so that leaves first, or a stall here would hold up every gateway.
-                let append = log.append(Stream::Shard(shard), record.clone());
-                appends.push(append.map(move |outcome| (shard, now, outcome)));
-                if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now)
-                    && let Some(view) = control.borrow().view()
-                {
-                    previews.send(view, Preview { shard, earliest, record });
-                }
+            control.borrow().view().inspect(|view| in_flight.follow(view));
+            while let Some((own, records)) = in_flight.next_append(now) {
+                let records = records.into_iter().map(|(shard, record)| {
+                    let record = bytes::Bytes::from(record);
+                    // Tasks run in the order in which they are woken, and an append first compresses.
+                    if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
+                        previews.send(Preview { shard, earliest, record: record.clone() });
+                    }
+                    log.append(Stream::Shard(shard), record).map_ok(move |offset| (shard, offset))
+                });
+                appends.push(try_join_all(records).map(move |outcome| (own, now, outcome)));
             }
             if appends.len() > in_flight_before {
                 // Those tasks share this thread, and would otherwise wait while it handles replies.
@@ -81,7 +82,7 @@ impl Dispatcher {
                     }
                     metrics.failed_appends.inc_by(failed.into());
                     metrics.append_seconds.observe(began.elapsed().as_secs_f64());
-                    in_flight.appended(shard, outcome.ok(), Instant::now());
+                    in_flight.finish_append(shard, outcome.ok().as_deref(), Instant::now());
                 }
                 // Likewise, or a call whose reply is held could be taken for one whose reply was lost.
                 Ok(()) = control.changed() => release(&mut held, &mut control, &mut in_flight),

@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::overload::{Client, Flow, Tuning};
-use epochwright_cluster::{Cut, EpochTimes, Timing};
+use epochwright_cluster::{Cut, EpochTimes, Timing, View, ViewNumber};
 use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
 
@@ -29,6 +29,7 @@ use crate::latency::{CallTimer, SubmissionTimes};
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::reply_writer::SharedLine;
+use crate::routing::Routing;
 use crate::shards::{RecordLocation, RecordStatus, Shards};
 use crate::submission::Submission;
 use crate::throttle::Rates;
@@ -46,11 +47,10 @@ pub(crate) fn split_ticket(ticket: u64, next_number: u64) -> (u64, usize) {
     (next_number.wrapping_sub(age), (ticket % TICKETS_EACH) as usize)
 }
 
-#[derive(Clone, Copy)]
 enum Stage {
     Queued,
     Appending,
-    Logged(RecordLocation),
+    Logged(Arc<[RecordLocation]>),
     Executed(Instant),
 }
 
@@ -89,6 +89,9 @@ struct Age {
     is_prompt: bool,
 }
 
+/// The records of one append, each with its shard.
+type Records = Vec<(u16, Vec<u8>)>;
+
 pub(crate) struct TimedReply<'a> {
     pub(crate) reply: Reply<'a>,
     /// The times of the epoch that produced the reply, if the worker sent them.
@@ -113,6 +116,8 @@ pub(crate) struct InFlight {
     out_of_memory_until: Instant,
     pub(crate) timer: CallTimer,
     pub(crate) shards: Shards,
+    /// For the newest view.
+    routing: (ViewNumber, Option<Routing>),
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     queue: overload::Queue,
@@ -143,6 +148,7 @@ impl InFlight {
             out_of_memory_until: now,
             timer: CallTimer::default(),
             shards,
+            routing: (0, None),
             pending: BTreeMap::new(),
             next_number: 0,
             queue: overload::Queue::new(),
@@ -178,9 +184,16 @@ impl InFlight {
         self.next_number += 1;
     }
 
-    /// Returns a record to append now, and its shard. Pass the outcome to
-    /// [`appended`](Self::appended).
-    pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
+    pub(crate) fn follow(&mut self, view: &View) {
+        if self.routing.0 != view.number {
+            let shards = self.shards.count() as u16;
+            self.routing = (view.number, Routing::of(view, shards, &*self.application));
+        }
+    }
+
+    /// Returns an append to make now: the shard in whose name it is made, and its records with their shards. Pass
+    /// the outcome to [`finish_append`](Self::finish_append).
+    pub(crate) fn next_append(&mut self, now: Instant) -> Option<(u16, Records)> {
         let ready = self.queue.ready_bytes();
         if ready == 0
             || (ready < TUNING.append.record_bytes && self.shards.spaced_until(now).is_some())
@@ -188,45 +201,63 @@ impl InFlight {
             return None;
         }
         let (shard, trend) = (self.shards.choose(now)?, self.detector.trend(now));
-        let (mut record, mut numbers) = (BatchWriter::new(self.gateway), Vec::new());
+        let routing = self.routing.1.as_ref().filter(|_| self.shards.may_divide(now));
+        let mut records = Vec::from_iter((0..self.shards.count()).map(|_| None));
+        let (mut numbers, mut requests, mut bytes) = (Vec::new(), 0, 0);
         // Credit comes an epoch at a time, and all shards should get a part of it.
         let max_calls =
             (self.queue.credit as usize / self.shards.count()).max(TUNING.append.submission_calls);
         // Take up to twice the size of a full record, so that a full queue leaves no small
         // remainder.
-        while record.bytes() < 2 * TUNING.append.record_bytes
-            && record.requests() < max_calls
+        while bytes < 2 * TUNING.append.record_bytes
+            && requests < max_calls
             && let Some(number) = self.queue.pop(trend)
         {
             let pending =
                 self.pending.get_mut(&number).expect("every queued submission is pending");
             let (calls, functions) = (&pending.submission.calls, self.application.functions());
             for call in calls.unanswered(number * TICKETS_EACH, functions) {
+                let to = routing.map_or(shard, |routing| routing.shard(&call, shard));
+                let record =
+                    records[usize::from(to)].get_or_insert_with(|| BatchWriter::new(self.gateway));
                 let before = record.bytes();
                 record.push(&call);
+                (requests, bytes) = (requests + 1, bytes + record.bytes() - before);
                 self.queue.credit -= overload::weight(record.bytes() - before);
             }
             (pending.stage, pending.sent) = (Stage::Appending, now);
             numbers.push(number);
             pending.times.sent(numbers[0], now);
         }
-        let throttled = self.backpressure.throttle.take_refusals();
-        record.set_backlog(Backlog { age: self.longest_wait, trend, throttled });
+        let mut throttled = self.backpressure.throttle.take_refusals();
+        if requests == 0 {
+            records[usize::from(shard)] = Some(BatchWriter::new(self.gateway));
+        }
+        let records = Vec::from_iter((0..).zip(records).filter_map(|(shard, record)| {
+            let (mut record, throttled) = (record?, std::mem::take(&mut throttled));
+            record.set_backlog(Backlog { age: self.longest_wait, trend, throttled });
+            self.metrics.appended_bytes.inc_by(record.bytes() as u64);
+            Some((shard, record.finish()))
+        }));
         self.shards.begin(shard, numbers, now);
-        self.metrics.appended_calls.inc_by(record.requests() as u64);
-        self.metrics.appended_bytes.inc_by(record.bytes() as u64);
-        Some((shard, record.finish()))
+        self.metrics.appended_calls.inc_by(requests as u64);
+        Some((shard, records))
     }
 
-    /// Records the outcome of an append: its offset, or `None` if the outcome is unknown.
-    pub(crate) fn appended(&mut self, shard: u16, offset: Option<Offset>, now: Instant) {
-        let (numbers, place) = self.shards.finish(shard, offset, now);
-        let Some(place) = place else { return self.send_again(numbers, "append_failed") };
+    /// Records the outcome of an append: each record's shard and offset, or `None` if any outcome is unknown.
+    pub(crate) fn finish_append(
+        &mut self,
+        shard: u16,
+        offsets: Option<&[(u16, Offset)]>,
+        now: Instant,
+    ) {
+        let (numbers, places) = self.shards.finish(shard, offsets, now);
+        let Some(places) = places else { return self.send_again(numbers, "append_failed") };
         for number in numbers {
             if let Some(pending) = self.pending.get_mut(&number)
                 && matches!(pending.stage, Stage::Queued | Stage::Appending)
             {
-                pending.stage = Stage::Logged(place);
+                pending.stage = Stage::Logged(places.clone());
                 pending.times.appended(now);
                 self.queue.remove(number, pending.flow);
             }
@@ -378,7 +409,7 @@ impl InFlight {
         true
     }
 
-    /// When [`advance`](Self::advance) or [`next_record`](Self::next_record) next has work.
+    /// When [`advance`](Self::advance) or [`next_append`](Self::next_append) next has work.
     pub(crate) fn wake_at(&self, now: Instant) -> Instant {
         let append_at = self.shards.spaced_until(now).filter(|_| self.queue.ready_bytes() > 0);
         append_at.into_iter().fold(self.sweep_at, Instant::min)
@@ -415,9 +446,9 @@ impl InFlight {
             if matches!(pending.stage, Stage::Executed(_)) {
                 pending.entered = now;
             }
-            let resend_reason = match pending.stage {
+            let resend_reason = match &pending.stage {
                 Stage::Queued | Stage::Appending => None,
-                Stage::Logged(place) => match self.shards.record_status(place, now) {
+                Stage::Logged(places) => match self.shards.status(places, now) {
                     RecordStatus::Waiting => None,
                     RecordStatus::Skipped => Some("shard_unread"),
                     RecordStatus::Executed => {
@@ -426,9 +457,9 @@ impl InFlight {
                     }
                 },
                 Stage::Executed(at) if pending.sent < self.last_break => {
-                    (now - at >= TUNING.replies.overdue_after_break).then_some("link_changed")
+                    (now - *at >= TUNING.replies.overdue_after_break).then_some("link_changed")
                 }
-                Stage::Executed(at) => (now - at >= TUNING.replies.overdue).then_some("overdue"),
+                Stage::Executed(at) => (now - *at >= TUNING.replies.overdue).then_some("overdue"),
             };
             if let Some(reason) = resend_reason {
                 self.metrics.resent(reason, pending.unanswered);

@@ -49,6 +49,7 @@ mod outcome;
 mod previews;
 mod reads;
 mod reply_writer;
+mod routing;
 mod shards;
 mod slow_checks;
 mod submission;

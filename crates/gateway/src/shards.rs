@@ -10,8 +10,10 @@
 //! Replicas keep one queue for all shards, so a slow or failed append says
 //! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
 //! Such a log also shares one fsync among all waiting appends. So they are spaced only enough that
-//! some shard is always idle.
+//! some shard is always idle. While all are healthy, an append is only made in that shard's name, and its calls are
+//! [divided](crate::routing) among several.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::Cut;
@@ -34,9 +36,11 @@ struct EpochInstant {
     epoch: Epoch,
 }
 
+/// Of several records, the last in this order counts.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum RecordStatus {
-    Waiting,
     Executed,
+    Waiting,
     /// Epochs keep running, but take nothing from the record's shard.
     Skipped,
 }
@@ -139,41 +143,54 @@ impl Shards {
         self.last_append = now;
     }
 
+    /// Whether an append may have a record for every shard. Each would otherwise cost an fsync, or be
+    /// held up by one shard that is in trouble.
+    pub(crate) fn may_divide(&self, now: Instant) -> bool {
+        self.has_one_queue && self.are_healthy(now)
+    }
+
+    fn are_healthy(&self, now: Instant) -> bool {
+        self.shards.iter().all(|shard| shard.is_healthy(now))
+    }
+
     /// The lowest offset that the shard's next record can get, or `None` if it should not be
     /// previewed. All replies of an epoch wait for a previewed record, so previews stop while any
     /// shard is unhealthy or the log is slow. A late record would also be copied into a cut, and
     /// go from there to every reader of cuts.
     pub(crate) fn earliest_for_preview(&self, shard: u16, now: Instant) -> Option<Offset> {
         let Shard { appended, end, .. } = &self.shards[usize::from(shard)];
-        let is_healthy = self.shards.iter().all(|shard| shard.is_healthy(now));
         let limit = TUNING.append.max_preview_latency;
         let mut in_flight = self.shards.iter().filter_map(|shard| shard.append.as_ref());
         let is_quick = self.usual_latency < limit && in_flight.all(|it| now - it.began < limit);
-        appended.filter(|_| is_healthy && is_quick).map(|appended| appended.max(*end))
+        appended.filter(|_| self.are_healthy(now) && is_quick).map(|appended| appended.max(*end))
     }
 
-    /// Ends an append. Returns its submissions, and the record's location if it succeeded.
+    /// Ends an append. Returns its submissions, and its records' locations if it succeeded.
     pub(crate) fn finish(
         &mut self,
         shard: u16,
-        offset: Option<Offset>,
+        offsets: Option<&[(u16, Offset)]>,
         now: Instant,
-    ) -> (Vec<u64>, Option<RecordLocation>) {
+    ) -> (Vec<u64>, Option<Arc<[RecordLocation]>>) {
         let stall = self.stall();
         let state = &mut self.shards[usize::from(shard)];
         let append = state.append.take().expect("only an append that began can finish");
-        state.appended = offset.map(|offset| offset + 1);
-        match offset {
+        match offsets {
             // Cap the sample, so that one outage does not delay the detection of the next.
             Some(_) => {
                 self.usual_latency = (self.usual_latency * 7 + stall.min(now - append.began)) / 8;
                 self.newest_success = self.newest_success.max(append.began);
             }
-            None if self.has_one_queue => state.failed_at = Some(now),
-            None => state.unhealthy_at = Some(now),
+            None if self.has_one_queue => (state.failed_at, state.appended) = (Some(now), None),
+            None => (state.unhealthy_at, state.appended) = (Some(now), None),
         }
         let since = EpochInstant { time: now, epoch: self.epoch };
-        (append.submissions, offset.map(|offset| RecordLocation { shard, offset, since }))
+        let locate = |&(shard, offset): &(u16, Offset)| {
+            let appended = &mut self.shards[usize::from(shard)].appended;
+            *appended = Some(offset + 1).max(*appended);
+            RecordLocation { shard, offset, since }
+        };
+        (append.submissions, offsets.map(|offsets| offsets.iter().map(locate).collect()))
     }
 
     fn stall(&self) -> Duration {
@@ -204,8 +221,13 @@ impl Shards {
         }
     }
 
-    /// Returns the status of a record. A shard that epochs are skipping is marked as unhealthy.
-    pub(crate) fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
+    /// Returns the status of an append. A shard that epochs are skipping is marked as unhealthy.
+    pub(crate) fn status(&mut self, places: &[RecordLocation], now: Instant) -> RecordStatus {
+        let all = places.iter().map(|place| self.record_status(*place, now));
+        all.max().expect("an append has a record")
+    }
+
+    fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
         let shard = &mut self.shards[usize::from(place.shard)];
         let long_ago = |moment: EpochInstant| {
             now - moment.time >= TUNING.append.skipped_after
@@ -234,7 +256,7 @@ mod tests {
         shards.begin(0, vec![1], at(1));
         shards.begin(1, vec![2], at(2));
         assert!(shards.newly_stalled(at(2000)).is_empty());
-        shards.finish(1, Some(0), at(2000));
+        shards.finish(1, Some(&[(1, 0)]), at(2000));
         assert_eq!(shards.earliest_for_preview(1, at(2000)), None);
         assert_eq!(shards.newly_stalled(at(2000)), [1]);
 
@@ -251,7 +273,7 @@ mod tests {
             for tick in 0..20_000 {
                 let now = start + Duration::from_micros(100 * tick);
                 while let Some((shard, _)) = appends.pop_front_if(|(_, ends)| *ends <= now) {
-                    shards.finish(shard, Some(0), now);
+                    shards.finish(shard, Some(&[(shard, 0)]), now);
                 }
                 let is_measured = tick >= 10_000;
                 match shards.choose(now) {
@@ -275,7 +297,7 @@ mod tests {
         let mut shards = Shards::new(2, false, 0, now);
         assert_eq!(shards.earliest_for_preview(0, now), None);
         shards.begin(0, Vec::new(), now);
-        shards.finish(0, Some(6), now);
+        shards.finish(0, Some(&[(0, 6)]), now);
         assert_eq!(shards.earliest_for_preview(0, now), Some(7));
 
         shards.begin(1, Vec::new(), now);

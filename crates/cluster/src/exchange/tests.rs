@@ -14,7 +14,9 @@ impl Merge for Merged {
     }
 }
 
-const STEPS: u32 = 3;
+/// Three epochs, each step with its epoch. The later two begin with a hand-out.
+const SEQUENCE: [(u64, u32); 8] = [(1, 1), (1, 2), (1, 3), (2, 0), (2, 1), (3, 0), (3, 1), (3, 2)];
+const STEPS: u32 = SEQUENCE.len() as u32;
 
 fn message_batch(step: u32, from: WorkerIndex, to: WorkerIndex) -> Bytes {
     let empty = (step + u32::from(from + to)).is_multiple_of(3);
@@ -34,13 +36,24 @@ struct Peer {
 }
 
 impl Peer {
+    fn step_id(&self) -> StepId {
+        let (epoch, step) = SEQUENCE[self.step as usize - 1];
+        StepId { view: 1, epoch, step }
+    }
+
+    /// The workers that it exchanges messages with in this step.
+    fn partners(&self) -> Vec<WorkerIndex> {
+        let routes = &self.exchange.routes;
+        let is_partner = |it: &_| !self.step_id().is_hand_out() || routes.shares_hub(*it);
+        (0..routes.workers()).filter(is_partner).collect()
+    }
+
     fn begin_next(&mut self, wire: &mut Vec<Frame<Merged>>) {
         self.step += 1;
         if self.step <= STEPS {
-            let (me, workers) = (self.exchange.routes.me(), self.exchange.routes.workers());
-            let message_batches =
-                (0..workers).map(|to| (to, message_batch(self.step, me, to))).collect();
-            let step = StepId { view: 1, epoch: 1, step: self.step };
+            let (me, all) = (self.exchange.routes.me(), self.partners().into_iter());
+            let message_batches = all.map(|to| (to, message_batch(self.step, me, to))).collect();
+            let step = self.step_id();
             self.exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
         }
     }
@@ -52,7 +65,7 @@ impl Peer {
         loop {
             self.exchange.relay(&mut self.mailbox, |frame| wire.push(frame));
             let Some(mut got) = self.exchange.deliver(&mut self.mailbox) else { return };
-            let (me, all) = (self.exchange.routes.me(), 0..self.exchange.routes.workers());
+            let (me, all) = (self.exchange.routes.me(), self.partners().into_iter());
             got.summary.sort_unstable();
             assert_eq!(got.summary, Vec::from_iter(all.clone()));
             assert_eq!(
@@ -121,7 +134,7 @@ proptest! {
     ) {
         let machines = machines(workers, most, &mut StdRng::seed_from_u64(seed));
         let routes = Routes::new(&machines, me % workers);
-        let hops = std::iter::successors(Some(Hop::ToHub), |hop| hop.next());
+        let hops = [Hop::ToHub, Hop::Row, Hop::Column, Hop::FromHub].into_iter();
         let frames: usize = hops.map(|hop| routes.receivers(hop).len()).sum();
         let square_root = 2 * usize::from(workers.isqrt());
         let bound = if most == 1 { square_root } else { square_root.max(31) + 15 };

@@ -3,6 +3,7 @@
 mod hot_keys;
 mod model;
 mod overload;
+mod routing;
 mod tokens;
 
 use std::cell::RefCell;
@@ -64,6 +65,24 @@ impl Application for TwoFunctions {
 
 fn functions() -> [Function; 2] {
     ["f", "g"].map(|name| Function { entity: "e".into(), name: name.into(), internal: false })
+}
+
+/// Without a view, an append has one record, in its own shard.
+impl InFlight {
+    fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
+        let (shard, records) = self.next_append(now)?;
+        let [record] = records.try_into().unwrap();
+        assert_eq!(record.0, shard);
+        Some(record)
+    }
+
+    fn appended(&mut self, shard: u16, offset: Option<u64>, now: Instant) {
+        self.finish_append(
+            shard,
+            offset.map(|offset| [(shard, offset)]).as_ref().map(|it| &it[..]),
+            now,
+        );
+    }
 }
 
 fn in_flight(now: Instant) -> InFlight {

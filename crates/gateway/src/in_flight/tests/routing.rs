@@ -1,0 +1,78 @@
+//! Appends that are divided among the shards of their calls' machines.
+
+use epochwright_cluster::{Member, View, shard_reader};
+use epochwright_engine::{Placement, Router, Secret};
+
+use super::*;
+use crate::shards::Shards;
+
+/// Two workers on each machine.
+fn view(machines: u16) -> View {
+    let member = |n| Member { address: format!("{}:{n}", n / 2), ..Member::default() };
+    let (members, placement) =
+        ((0..2 * machines).map(member).collect(), Placement::even(64, 2 * machines));
+    View {
+        number: 1,
+        members,
+        placement,
+        secret: Secret::PUBLIC,
+        standbys: Vec::new(),
+        follows_outage: false,
+    }
+}
+
+fn following(view: &View, now: Instant) -> InFlight {
+    let mut in_flight = in_flight(now);
+    in_flight.shards = Shards::new(SHARDS, true, 0, now);
+    in_flight.follow(view);
+    in_flight
+}
+
+fn submit_calls(in_flight: &mut InFlight, to: &mpsc::UnboundedSender<Chunk>, now: Instant) {
+    assert!(submit(in_flight, 200, to, now));
+}
+
+#[test]
+fn each_call_goes_to_a_shard_that_is_read_on_its_roots_machine() {
+    let (now, (client, _chunks), view) = (Instant::now(), mpsc::unbounded(), view(3));
+    let router = Router::new(&TwoFunctions(functions()), view.secret, view.placement.clone());
+    let mut in_flight = following(&view, now);
+    submit_calls(&mut in_flight, &client, now);
+    let (_, records) = in_flight.next_append(now).unwrap();
+    assert_eq!(records.len(), 3);
+    let mut calls = 0;
+    for (shard, record) in records {
+        for request in Batch::verify(record.into()).unwrap().requests() {
+            let root = router.owner(&request.action.call().unwrap());
+            assert_eq!(root / 2, shard_reader(shard, SHARDS.into(), 6) / 2);
+            calls += 1;
+        }
+    }
+    assert_eq!(calls, 200);
+}
+
+#[test]
+fn an_append_stays_whole_if_some_machine_reads_no_shard() {
+    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = following(&view(SHARDS + 1), now);
+    submit_calls(&mut in_flight, &client, now);
+    assert_eq!(tickets(in_flight.next_record(now).unwrap().1).len(), 200);
+}
+
+#[test]
+fn calls_in_a_shard_that_nobody_reads_are_sent_again_to_another() {
+    let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = following(&view(4), start);
+    submit_calls(&mut in_flight, &client, start);
+    let (own, records) = in_flight.next_append(start).unwrap();
+    let offsets = Vec::from_iter(records.iter().map(|(shard, _)| (*shard, 0)));
+    in_flight.finish_append(own, Some(&offsets), start);
+
+    let (unread, mut ends) = (offsets[2].0, [1; SHARDS as usize]);
+    ends[usize::from(unread)] = 0;
+    let now = start + TUNING.append.skipped_after;
+    in_flight.advance(Some(&Cut { epoch: 100, ..cut(ends) }), now);
+    let (shard, record) = in_flight.next_record(now).unwrap();
+    assert_ne!(shard, unread);
+    assert_eq!(tickets(record).len(), 200);
+}
