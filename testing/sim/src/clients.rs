@@ -110,7 +110,12 @@ impl World {
     /// as it does from a gateway that has yet to read the newest view.
     fn route(&self, record: Bytes) -> BTreeMap<u16, Bytes> {
         let any = self.below(self.config.shards.into()) as u16;
-        let view = self.log.borrow().staffed_view().filter(|_| !self.one_in(8)).cloned();
+        let view = self
+            .log
+            .borrow()
+            .staffed_view()
+            .filter(|_| !self.one_in(self.config.strays_one_in))
+            .cloned();
         let Some(view) = view else { return [(any, record)].into() };
         let near = near_shards(&view, self.config.shards);
         let application = crate::actions::extend(self, self.application.clone());
@@ -209,7 +214,7 @@ impl World {
         }
     }
 
-    fn draw_request(&self, id: String) -> ClientRequest {
+    pub(crate) fn draw_request(&self, id: String) -> ClientRequest {
         let call = Some(self.application.random_call(&mut self.rng.borrow_mut()));
         // Mostly a recent one, which may still be running.
         let choose = |count: usize| count - 1 - self.below(count.min(1 << self.below(10)));

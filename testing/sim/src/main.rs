@@ -103,6 +103,9 @@ struct Kind {
     /// Always send large bursts of cheap calls at hot keys. `--mixed` leaves this out too
     #[arg(long)]
     bursts: bool,
+    /// Send steady streams of calls, so that epochs need no opening. `--mixed` leaves this out too
+    #[arg(long)]
+    streams: bool,
     /// Add actions, with runners that die and freeze. `--mixed` leaves this out too
     #[arg(long)]
     actions: bool,
@@ -137,6 +140,7 @@ impl Kind {
             Self { pieces: true, .. } => epochwright_sim::pieces,
             Self { parts: true, .. } => epochwright_sim::parts,
             Self { fickle: true, .. } => epochwright_sim::fickle,
+            Self { streams: true, .. } => epochwright_sim::streams,
             Self { bursts: true, .. } => epochwright_sim::bursts,
             Self { actions: true, .. } => epochwright_sim::actions,
             Self { jobs: true, .. } => epochwright_sim::jobs,

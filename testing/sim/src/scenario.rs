@@ -35,6 +35,10 @@ pub(crate) struct RunConfig {
     pub(crate) coordinators: usize,
     pub(crate) partitions: u32,
     pub(crate) shards: u16,
+    /// How seldom a gateway puts all its calls in one shard, wherever their roots are.
+    pub(crate) strays_one_in: usize,
+    /// How many [streams](mod@crate::streams) of calls there are beside the clients.
+    pub(crate) streams: usize,
     pub(crate) latency: Duration,
     pub(crate) log_latency: Duration,
     pub(crate) store_latency: Duration,
@@ -130,6 +134,8 @@ impl RunConfig {
                 _ => 0,
             },
             has_cheap_calls: rng.below(2) == 0,
+            strays_one_in: 8,
+            streams: 0,
             has_additions: false,
             extension: None,
             has_room: false,
@@ -221,6 +227,7 @@ pub(crate) async fn play_and_then(world: Rc<World>, last_check: impl Future<Outp
     let readers =
         (0..if world.config.has_additions { 3 } else { 0 }).map(|_| world.act_as_reader(end));
     let clients = join(join(clients, world.send_hot_bursts(end)), join_all(readers));
+    let clients = join(clients, crate::streams::send_streams(&world));
     let faults = async {
         let losses = OptionFuture::from(
             world.config.is_cramped.then(|| crate::pieces::lose_all_workers(&world)),

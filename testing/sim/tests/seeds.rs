@@ -40,6 +40,14 @@ fn entities_in_escrow_keep_every_promise() {
 }
 
 #[test]
+fn epochs_without_an_opening_keep_every_promise() {
+    let survey = survey_of(epochwright_sim::streams, 0..32, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    let counts = survey.counts;
+    assert!(counts["epochs that ran calls without an opening"] >= 500, "{counts:#?}");
+}
+
+#[test]
 fn applications_with_a_tiny_limit_keep_every_promise() {
     keep_every_promise(TINY_SEEDS..TINY_SEEDS + 24);
 }
@@ -77,7 +85,6 @@ fn two_thousand_seeds_keep_every_promise() {
         "cuts ignored",
         "drops of large values",
         "epochs with 100 checks on one worker",
-        "epochs that ran calls without an opening",
         "fetches",
         "fetches with neighbours",
         "held replies whose view ended",

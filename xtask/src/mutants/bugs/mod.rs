@@ -15,6 +15,7 @@ mod jobs;
 mod large_values;
 mod log_lines;
 mod maps;
+mod openings;
 mod outputs;
 mod owners;
 mod parts;
@@ -57,6 +58,7 @@ pub(super) const AREAS: &[Area] = &[
     deletions::AREA,
     restores::AREA,
     handovers::AREA,
+    openings::AREA,
     repeats::AREA,
     repeats::COUNTED,
     commit::AREA,

@@ -81,6 +81,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "only the last step is sent again on a new link",
-        edits: &[("cluster/src/exchange/mod.rs", "Some(frame.step) == previous", "false")],
+        edits: &[("cluster/src/exchange/mod.rs", "frame.step >= self.last_barrier", "false")],
     },
 ];
