@@ -1,12 +1,12 @@
 //! The task that connects the [`InFlight`] table to clients, the log, the workers and the clock.
 
+use std::iter::zip;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
 use epochwright_cluster::{ControlLog, Preview};
-use epochwright_log::{Log, Stream};
-use futures::future::try_join_all;
+use epochwright_log::Log;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::{mpsc, watch};
@@ -51,15 +51,17 @@ impl Dispatcher {
             let (now, in_flight_before) = (Instant::now(), appends.len());
             control.borrow().view().inspect(|view| in_flight.follow(view));
             while let Some((own, records)) = in_flight.next_append(now) {
-                let records = records.into_iter().map(|(shard, record)| {
-                    let record = bytes::Bytes::from(record);
-                    // Tasks run in the order in which they are woken, and an append first compresses.
+                let records =
+                    Vec::from_iter(records.into_iter().map(|(shard, it)| (shard, it.into())));
+                let shards = Vec::from_iter(records.iter().map(|(shard, _)| *shard));
+                let append = log.append_to_shards(records.clone());
+                let append = append.map_ok(|offsets| Vec::from_iter(zip(shards, offsets)));
+                appends.push(append.map(move |outcome| (own, now, outcome)));
+                for (shard, record) in records {
                     if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
-                        previews.send(Preview { shard, earliest, record: record.clone() });
+                        previews.send(Preview { shard, earliest, record });
                     }
-                    log.append(Stream::Shard(shard), record).map_ok(move |offset| (shard, offset))
-                });
-                appends.push(try_join_all(records).map(move |outcome| (own, now, outcome)));
+                }
             }
             if appends.len() > in_flight_before {
                 // Those tasks share this thread, and would otherwise wait while it handles replies.

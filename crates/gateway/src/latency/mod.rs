@@ -129,8 +129,9 @@ struct Group {
 /// Combines the gateway's and the workers' times for each call.
 #[derive(Default)]
 pub(crate) struct CallTimer {
-    /// When workers took each record into an epoch, by the number of the record's first submission.
-    taken: BTreeMap<u64, Taken>,
+    /// When workers took each record into an epoch, by the number of the record's first submission, and the epoch.
+    /// The records of one append may go to different epochs.
+    taken: BTreeMap<(u64, Epoch), Taken>,
     /// When the gateway first knew of these cuts, and so of those before them.
     cuts_read: BTreeMap<Epoch, Instant>,
     answered: Vec<Group>,
@@ -146,7 +147,7 @@ impl CallTimer {
         if let Timing::Taken { epoch, at, ref records } = *timing {
             for &(ticket, read) in records {
                 let (record, _) = crate::in_flight::split_ticket(ticket, next_number);
-                self.taken.entry(record).or_insert(Taken { epoch, read, at });
+                self.taken.entry((record, epoch)).or_insert(Taken { epoch, read, at });
             }
         }
         forget(&mut self.taken, |taken| now - taken.at);
@@ -216,7 +217,8 @@ impl CallTimer {
         let EpochTimes { began, ref steps, applied, .. } = *epoch;
         // `finish` moves a start that is too late back to the start of the next stage.
         let unknown = now;
-        let taken = self.taken.get(&submission.record);
+        let mut all = self.taken.range((submission.record, 0)..=(submission.record, epoch.epoch));
+        let taken = all.next_back().map(|(_, taken)| taken);
         // The worker that replies may have joined the epoch later than the one that read the call.
         let began = taken.filter(|taken| taken.epoch == epoch.epoch).map_or(began, |it| it.at);
         let delivered = steps.last().copied().unwrap_or(applied);
@@ -246,7 +248,7 @@ impl CallTimer {
 }
 
 /// Drops the first entries while they are older than the deadline of a call.
-fn forget<T>(map: &mut BTreeMap<u64, T>, age: impl Fn(&T) -> Duration) {
+fn forget<K: Ord, T>(map: &mut BTreeMap<K, T>, age: impl Fn(&T) -> Duration) {
     while let Some(first) = map.first_entry()
         && age(first.get()) > TUNING.replies.deadline
     {
