@@ -247,3 +247,27 @@ fn that_check_ends_when_the_last_of_those_ids_expires() {
     assert_eq!(cluster.run(&[("a", "root")]), outcome(&["3"], 1, 3));
     assert_eq!(cluster.at(10).run(&[("b", "root")]), outcome(&["4"], 1, 2));
 }
+
+#[test]
+fn without_an_opening_the_ids_travel_while_the_calls_run() {
+    let mut cluster = Cluster::new();
+    cluster.engines.skips_openings = true;
+    cluster.run(&[("a", "root")]);
+    assert_eq!(cluster.run(&[]), outcome(&[], 0, 1));
+    assert_eq!(cluster.run(&[("b", "root")]), outcome(&["2"], 1, 2));
+    let calls = ["c", "a", "c", "d"].map(|id| (id, "root"));
+    assert_eq!(cluster.run(&calls), outcome(&["3", "1", "3", "4"], 2, 3));
+    let (answers, ..) = cluster.run(&[("e", "other"), ("a", "other"), ("f", "other")]);
+    assert_eq!(answers, ["1", "IdReused", "2"]);
+}
+
+#[test]
+fn every_epoch_has_an_opening_while_ids_of_an_earlier_release_last() {
+    let mut cluster = Cluster::new();
+    cluster.run(&[("old", "root")]);
+    cluster.upgrade();
+    cluster.engines.skips_openings = true;
+    for _ in 0..3 {
+        assert_eq!(cluster.run(&[("old", "root")]), outcome(&["1"], 0, 3));
+    }
+}
