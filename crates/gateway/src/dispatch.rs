@@ -54,12 +54,16 @@ impl Dispatcher {
                 let records =
                     Vec::from_iter(records.into_iter().map(|(shard, it)| (shard, it.into())));
                 let shards = Vec::from_iter(records.iter().map(|(shard, _)| *shard));
+                // Tasks run in the order in which they are woken. An epoch that takes a preview waits
+                // for the append, so that leaves first, or a stall here would hold up every gateway.
                 let append = log.append_to_shards(records.clone());
                 let append = append.map_ok(|offsets| Vec::from_iter(zip(shards, offsets)));
                 appends.push(append.map(move |outcome| (own, now, outcome)));
                 for (shard, record) in records {
-                    if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
-                        previews.send(Preview { shard, earliest, record });
+                    if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now)
+                        && let Some(view) = control.borrow().view()
+                    {
+                        previews.send(view, Preview { shard, earliest, record });
                     }
                 }
             }

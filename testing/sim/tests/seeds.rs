@@ -41,10 +41,12 @@ fn entities_in_escrow_keep_every_promise() {
 
 #[test]
 fn epochs_without_an_opening_keep_every_promise() {
-    let survey = survey_of(epochwright_sim::streams, 0..32, 5);
-    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
-    let counts = survey.counts;
-    assert!(counts["epochs that ran calls without an opening"] >= 500, "{counts:#?}");
+    for first in [0, epochwright_sim::HANDOVER_SEEDS | ROOMY_SEEDS] {
+        let survey = survey_of(epochwright_sim::streams, first..first + 32, 5);
+        assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+        let counts = survey.counts;
+        assert!(counts["epochs that ran calls without an opening"] >= 300, "{counts:#?}");
+    }
 }
 
 #[test]

@@ -18,6 +18,8 @@ fn view(machines: u16) -> View {
         secret: Secret::PUBLIC,
         standbys: Vec::new(),
         follows_outage: false,
+        second_standbys: Default::default(),
+        teams: Default::default(),
     }
 }
 
