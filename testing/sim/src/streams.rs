@@ -48,10 +48,23 @@ pub fn streams(seed: u64, trace: bool) -> Run {
     crate::simulate(seed, trace, configure, play)
 }
 
+/// Outlasts the vote on the time, and ends no view, since the coordinators are frozen too.
+async fn freeze_all(world: &World) {
+    let workers = Vec::from_iter(world.workers.borrow().values().map(|it| Rc::clone(&it.scope)));
+    let others =
+        Vec::from_iter(world.coordinators.borrow().values().map(|it| Rc::clone(&it.scope)));
+    workers.iter().chain(&others).for_each(|scope| scope.pause());
+    world.sleep_random(1100..2000).await;
+    workers.iter().chain(&others).for_each(|scope| scope.resume());
+}
+
 pub(crate) async fn send_streams(world: &Rc<World>) {
     let end = world.config.fault_period;
     let batch = async |stream: usize, number: usize, at: Duration| {
         world.scheduler.sleep(at).await;
+        if (stream, number) == (0, BATCHES / 2) {
+            freeze_all(world).await;
+        }
         let id = |call| world.give_lifetime(format!("stream-{stream}-{number}-{call}"));
         let requests = (0..2 + world.below(3)).map(|call| world.draw_request(id(call)));
         world.send_until_answered(requests.collect()).await;

@@ -59,6 +59,7 @@ pub(super) const AREAS: &[Area] = &[
     restores::AREA,
     handovers::AREA,
     openings::AREA,
+    openings::EXCHANGE,
     repeats::AREA,
     repeats::COUNTED,
     commit::AREA,

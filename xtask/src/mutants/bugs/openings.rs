@@ -8,12 +8,22 @@ pub(super) const AREA: Area = Area {
     mutants: MUTANTS,
 };
 
+/// It needs a link that breaks at just that step.
+pub(super) const EXCHANGE: Area = Area {
+    name: "hand-outs",
+    finder: Finder::Tests("--package epochwright-cluster --lib"),
+    mutants: &[Mutant {
+        bug: "a hand-out counts among the two steps whose frames are kept",
+        edits: &[(
+            "cluster/src/exchange/mod.rs",
+            "let is_near = |(to, _)",
+            "self.last_barrier = step; let is_near = |(to, _)",
+        )],
+    }],
+};
+
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
-    Mutant {
-        bug: "a hand-out counts among the two steps whose frames are kept",
-        edits: &[("cluster/src/exchange/mod.rs", "let is_near = |(to, _)", "self.last_barrier = step; let is_near = |(to, _)")],
-    },
     Mutant {
         bug: "an epoch without an opening takes calls for other machines",
         edits: &[("cluster/src/worker/epoch/opening.rs", "!(self.is_skipped && (is_hindered", "!(false && (is_hindered")],
