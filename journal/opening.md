@@ -38,7 +38,19 @@ The engine's instructions for a call of the sale fell from 46,427 to 45,754, in 
 - On a machine with a load of 100, three of four short runs with routing had a p99 of 0.8 to 5 s, against 0.2 to 0.4 s without. In the one of those that we looked into, the log and the load generator were starved too.
   The quiet machine showed nothing like it. Routing sends a preview and a record for each machine where there was one, so it may really do worse when the CPU is short. **That is not settled.**
 
+## What has been tested
+
+- The simulator passed 600 seeds of `--streams`, 1,500 of `--mixed`, and 100 to 200 each of `--owners`, `--parts`, `--standbys` and `--full-stops`. That was before replies went by way of hubs, and before
+  `--streams` froze the whole cluster once in each run. Since then only 64 seeds of it, half with handovers, and 48 usual ones have run.
+- The engine passed 800 random applications without openings, against the serial oracle and a replay. The unit tests of the exchange and of the gateway's routing pass.
+- Five transcripts in `crates/cluster/tests/worker` now have an empty epoch after one that finished several calls. Only two of them were read again.
+- Of seven planted bugs, four were found. `--streams` missed two in 300 seeds. One was an old vote on the time, which is why it now has that freeze. The other loses a hand-out's frames, and is now left to the exchange's property test.
+  **Neither has been planted again since,** and the seventh, about the serial lane, not at all.
+- The lints have not passed to their end. They stopped at a test in `testing/apps/chains` that lacked two new fields, which it now has.
+
 ## What remains
+
+First run `cargo xtask mutants --only openings` and `--only hand-outs`, and the lints. Record the protocol again after a rebase. The benchmark's variable for the steps is in commit a7edb1ff.
 
 1. **Run it on separate machines,** where each message costs about 0.5 ms of CPU time. A gateway sends as many times more previews as there are machines. If that shows, space divided appends further apart in `Shards::spaced_until`.
 2. **Run the tests on real processes.** Only the benchmarks above and the simulator have used this path. The tests with three replicas, `chaos`, TPC-C and the Python sale have not.

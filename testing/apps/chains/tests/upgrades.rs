@@ -22,7 +22,14 @@ struct Cluster {
 impl Cluster {
     /// Starts with one value stored.
     fn new(first: Application, value: &str) -> Self {
-        let engines = Lockstep { engines: Vec::new(), epoch: 0, sent_bytes: 0, before_step: || {} };
+        let engines = Lockstep {
+            engines: Vec::new(),
+            epoch: 0,
+            sent_bytes: 0,
+            skips_openings: false,
+            wants_opening: true,
+            before_step: || {},
+        };
         let mut cluster = Self {
             engines,
             history: SchemaHistory::default(),
