@@ -40,7 +40,7 @@ a folder as the store, and `--step-delay 5ms`. The builds took turns three times
 | b852ea0f | 5 | 96, 96, 92 | 144, 147, 136 |
 | marks, and still the step for the IDs, as in a cluster with earlier IDs | 5 | 95, 100, 99 | 140, 152, 149 |
 | **marks** | 4 | **78, 81, 81** | **117, 122, 127** |
-| marks, and calls that enter at their root's machine, which is not merged yet | 3 | 60, 63, 60 | 92, 101, 100 |
+| marks, and [calls that enter at their root's machine](three-steps.md) | 3 | 60, 63, 60 | 92, 101, 100 |
 
 A step took about 9 ms there, so the counts above predict 14 ms for each row, and we measured 18 and 20. Shorter epochs also have less work in each step.
 The second row is about 3 ms behind the first. We do not know whether marks or that build's other changes cost that.

@@ -4,9 +4,7 @@ Each of these was merged without its changes. `git log --first-parent COMMIT` sh
 
 | commit | what it has | state |
 |---|---|---|
-| c1311ee0 | Three steps: epochs without an opening, and calls that enter at their root's machine. | It works in the simulator and in one benchmark, with a p50 of 0.63 times b852ea0f's. No fault test has run on real processes. [Its entry](opening.md) says how to go on, and is newer in that commit. |
-| a7edb1ff | The same, with a variable that sets the number of steps. | For that benchmark. |
-| 05723836 | One append that fills several shards. | Also part of c1311ee0. |
+| a7edb1ff | A variable that sets [the number of steps](three-steps.md). | For measuring. |
 | 0954c94b | Handovers in place of the relief, on clusters of any size. | [A draft](owners.md#the-draft-without-the-relief). Five tests still expect a relief. |
 | b1b40853 | The crude handovers that [tested the premise](quiet-owners.md). | Replaced. |
 | fb34fbe1 | A switch for each change [on the way in and out](way-in-and-out.md). | For measuring. |
