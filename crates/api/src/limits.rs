@@ -9,3 +9,5 @@ pub const CALL_BYTES: usize = MIB;
 pub const BATCH_BYTES: usize = 64 * MIB;
 pub const BATCH_LINES: usize = 10_000;
 pub const NESTING: usize = 100;
+/// An end user's request ID must expire this soon.
+pub const USER_ID_LIFETIME: std::time::Duration = std::time::Duration::from_secs(86_400);

@@ -34,6 +34,8 @@ const ESCROW: u64 = 200_000;
 const PURCHASES: u64 = 300_000;
 /// From this one on, most types are placed by a prefix of their keys.
 const PLACED: u64 = 400_000;
+/// From this one on, calls come from end users too, and functions ask who they are.
+const CALLERS: u64 = 4_000_000;
 
 /// From this one on, epochs skip their openings where they may. The applications are those of the seeds that are
 /// so much lower.
@@ -110,6 +112,7 @@ fn record(seed: u64, workers: u16) -> History {
     // Few large epochs leave no call deferred.
     let fewer = if skips_openings { 1 + seed % 8 } else { 1 };
     let (random, max_calls) = match seed {
+        CALLERS.. => (Arc::new(any_kind(seed).with_callers(seed)), 60),
         PLACED.. => (Arc::new(any_kind(seed).placed_by_prefix(seed)), 60),
         PURCHASES.. => {
             let random = RandomApplication::with_purchases(seed);
@@ -194,6 +197,13 @@ fn record(seed: u64, workers: u16) -> History {
     }
     history.fingerprint = cluster.fingerprint();
     history
+}
+
+#[test]
+fn every_function_sees_who_began_its_transaction() {
+    for seed in CALLERS..CALLERS + 210 {
+        check_against_oracle(&record(seed, 1 + seed as u16 % 8), seed);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use epochwright_engine::actions::{ActionType, Attempt, Ending, Given, Task};
 use epochwright_engine::indexes::IndexType;
 use epochwright_engine::{
-    Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
+    Allow, Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
     StoredEntity, TypeSchema,
 };
 use schemars::SchemaGenerator;
@@ -35,6 +35,7 @@ pub struct Declaration {
     pub method: fn() -> TypeId,
     pub internal: bool,
     pub read_only: bool,
+    pub allowed: &'static [Allow],
     pub parameters: &'static [&'static str],
     pub describe: fn(&mut SchemaGenerator) -> Signature,
     pub parameter_types: fn() -> Vec<stored::value::Type>,
@@ -240,6 +241,10 @@ impl epochwright_engine::Application for Application {
 
     fn functions(&self) -> &[Function] {
         &self.functions
+    }
+
+    fn allowed(&self, function: FunctionId) -> &[Allow] {
+        self.declarations[usize::from(function.0)].allowed
     }
 
     fn schema(&self) -> &[TypeSchema] {

@@ -7,6 +7,7 @@ use epochwright_engine::{FieldId, StoredEntity, TypeSchema};
 
 use crate::action::Start;
 use crate::application::Declaration;
+use crate::caller::Caller;
 use crate::export::FieldWriter;
 use crate::frame::{Context, Frame};
 use crate::index::{InFunction, Index, Query};
@@ -52,6 +53,13 @@ pub trait Entity: Sized + 'static {
     /// A random number that is the same in a replay. Do not use it for secrets.
     fn random(&self) -> u64 {
         self.context().random()
+    }
+
+    /// Who began this transaction. Every function that it calls sees the same.
+    ///
+    /// A type that has a function of its own with this name writes `Entity::caller(self)`.
+    fn caller(&self) -> Caller {
+        Frame::with(|frame| Caller::of(frame.scope.caller()))
     }
 
     /// Deletes this entity. From here on its fields have their defaults, as if it had never been

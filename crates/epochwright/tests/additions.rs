@@ -10,8 +10,8 @@ use std::sync::Arc;
 use epochwright::testing::Kit;
 use epochwright::{Result, abort, application, entity, functions, value};
 use epochwright_engine::{
-    Application, Entries, FieldId, FunctionId, IntegerField, Invocation, Json, Scope, Span, Stop,
-    Stored,
+    Application, Caller, Entries, FieldId, FunctionId, IntegerField, Invocation, Json, Scope, Span,
+    Stop, Stored,
 };
 
 /// Adding keeps the greater.
@@ -247,6 +247,10 @@ impl Scope for Adder {
 
     fn now(&mut self) -> u64 {
         0
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        Caller::Token
     }
 
     fn random(&mut self) -> u64 {

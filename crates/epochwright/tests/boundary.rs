@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use epochwright::{Application, Result, all, application, entity, functions};
 use epochwright_engine::{
-    Application as _, Entries, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop, Stored,
+    Application as _, Caller, Entries, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop,
+    Stored,
 };
 
 #[entity]
@@ -181,6 +182,10 @@ impl Scope for Notes {
 
     fn now(&mut self) -> u64 {
         0
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        Caller::Token
     }
 
     fn random(&mut self) -> u64 {

@@ -23,6 +23,10 @@ use crate::tuning::TUNING;
 /// The hash of a request's token, if it has one.
 pub(crate) type Token = Option<[u8; 32]>;
 
+/// What all end users count against, and all anonymous requests.
+pub(crate) const USERS: Token = Some([0; 32]);
+pub(crate) const ANONYMOUS: Token = Some([1; 32]);
+
 /// A count of calls or bytes that are held for clients.
 #[derive(Clone, Default)]
 pub(crate) struct Budget(Arc<Count>);

@@ -1,16 +1,18 @@
 //! The limits of the token that a request came with.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use epochwright_cluster::overload::Client;
 use epochwright_engine::actions::is_reserved;
-use epochwright_engine::{expiry, imports, indexes};
+use epochwright_engine::{self as engine, Allow, expiry, imports, indexes};
 use epochwright_link::Grant;
 use hyper::StatusCode;
 
-use crate::backpressure::Token;
+use crate::backpressure::{ANONYMOUS, Token, USERS};
 use crate::outcome::Refusal;
-use crate::validate::make_id;
+use crate::public::{Allowance, EXPIRED, User, WatchPermit, ids};
+use crate::validate::{Catalog, Unchecked, make_id};
 
 /// The default has no limits.
 #[derive(Clone, Default)]
@@ -21,16 +23,93 @@ pub(crate) struct Caller {
     pub(crate) only_calls: bool,
     /// `None` unless the gateway knows the token.
     pub(crate) token: Token,
+    /// `None` for the cluster's own tokens.
+    pub(crate) person: Option<Person>,
+}
+
+/// One of the public.
+#[derive(Clone)]
+pub(crate) enum Person {
+    User(Arc<User>),
+    /// With the allowance of its address.
+    Anonymous(Arc<Allowance>),
 }
 
 impl Caller {
-    /// The two tokens without names have numbers above all others, and never the same.
+    pub(crate) fn user(user: Arc<User>) -> Self {
+        Self { grant: None, only_calls: true, token: USERS, person: Some(Person::User(user)) }
+    }
+
+    pub(crate) fn anonymous(allowance: Arc<Allowance>) -> Self {
+        let person = Some(Person::Anonymous(allowance));
+        Self { grant: None, only_calls: true, token: ANONYMOUS, person }
+    }
+
+    pub(crate) fn is_public(&self) -> bool {
+        self.person.is_some()
+    }
+
+    fn as_user(&self) -> Option<&Arc<User>> {
+        if let Some(Person::User(user)) = &self.person { Some(user) } else { None }
+    }
+
+    fn allowance(&self) -> Option<&Arc<Allowance>> {
+        self.person.as_ref().map(|person| match person {
+            Person::User(user) => &user.allowance,
+            Person::Anonymous(allowance) => allowance,
+        })
+    }
+
+    /// What functions see of it.
+    pub(crate) fn in_call(&self) -> engine::Caller<'_> {
+        match &self.person {
+            None => engine::Caller::Token,
+            Some(Person::Anonymous(_)) => engine::Caller::Anonymous,
+            Some(Person::User(user)) => engine::Caller::User(&user.subject),
+        }
+    }
+
+    /// The ID under which the cluster knows its call.
+    pub(crate) fn stored_id<'a>(&self, id: &'a str) -> Cow<'a, str> {
+        self.as_user().map_or(id.into(), |user| user.scope.stored(id).into())
+    }
+
+    /// Counts a call, a read or a lookup of this size against its rate.
+    pub(crate) fn spend(&self, bytes: usize) -> Result<(), Refusal> {
+        self.allowance().map_or(Ok(()), |allowance| allowance.spend(bytes))
+    }
+
+    /// The watches count against it until the result is dropped.
+    #[allow(dead_code)]
+    pub(crate) fn admit_watches(&self, count: usize) -> Result<Option<WatchPermit>, Refusal> {
+        self.allowance().map(|allowance| allowance.admit_watches(count)).transpose()
+    }
+
+    pub(crate) fn check_expiry(&self) -> Result<(), Refusal> {
+        if self.as_user().is_none_or(|user| user.is_valid()) { Ok(()) } else { Err(EXPIRED) }
+    }
+
+    /// Ends when a user's token expires or its key is withdrawn, and never for anyone else.
+    #[allow(dead_code)]
+    pub(crate) fn ended(&self) -> impl Future<Output = ()> + Send + use<> {
+        let user = self.as_user().cloned();
+        async move {
+            match user {
+                Some(user) => user.ended().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
+    /// The two tokens without names and the public have numbers above all others, and never the same.
     pub(crate) fn client(&self) -> Client {
         Client(match (&self.grant, self.token) {
+            _ if self.as_user().is_some() => Client::USERS.0,
+            _ if self.is_public() => Client::ANONYMOUS.0,
             (Some(grant), _) => grant.number,
             (None, Some([low, high, ..])) => {
                 (Grant::MAX_NUMBER + 1)
-                    | u16::from_le_bytes([low, high]) << 1
+                    | u16::from_le_bytes([low, high]) << 2
                     | u16::from(self.only_calls)
             }
             (None, None) => 0,
@@ -45,15 +124,32 @@ impl Caller {
 
     pub(crate) fn check_call(
         &self,
-        entity: &str,
-        key: &str,
-        function: &str,
+        catalog: &Catalog,
+        call: &Unchecked<'_>,
     ) -> Result<(), Refusal> {
-        if entity == imports::TYPE {
-            self.check_import(key)
+        let Unchecked { id, is_read, entity, key, function, .. } = *call;
+        if self.is_public() {
+            self.check_marks(catalog.allowed(entity, function), key, is_read)?;
+            return if is_read { Ok(()) } else { ids::check_expiry(id) };
+        } else if entity == imports::TYPE {
+            self.check_import(key)?;
         } else {
-            self.check_function(entity, function)
+            self.check_function(entity, function)?;
         }
+        if is_read { Ok(()) } else { self.check_id(id) }
+    }
+
+    /// The refusal does not tell a closed function from one that does not exist.
+    fn check_marks(&self, marks: &[Allow], key: &str, is_read: bool) -> Result<(), Refusal> {
+        let held = self.as_user().map_or(&[][..], |user| &user.held);
+        if marks.iter().any(|mark| mark.admits(self.in_call(), held, key, is_read)) {
+            return Ok(());
+        }
+        let message = match marks.contains(&Allow::Anyone) {
+            true => "this caller may only read or watch this function",
+            false => "this caller may not use this function",
+        };
+        Err(Refusal::fixed(StatusCode::FORBIDDEN, "forbidden", message))
     }
 
     pub(crate) fn check_function(&self, entity: &str, function: &str) -> Result<(), Refusal> {
@@ -74,12 +170,18 @@ impl Caller {
     }
 
     pub(crate) fn check_id(&self, id: &str) -> Result<(), Refusal> {
+        if self.as_user().is_some() {
+            return Ok(());
+        }
         let prefix = self.id_prefix();
         let is_own = |_: &Grant| expiry::after_expiry(id.as_bytes()).starts_with(prefix.as_bytes());
         self.require(is_own, || format!("use request IDs that do not start with {prefix}"))
     }
 
     pub(crate) fn check_lookups(&self) -> Result<(), Refusal> {
+        if self.as_user().is_some() {
+            return self.spend(0);
+        }
         self.require(Grant::may_look_up, || "look up requests; send the call again instead".into())
     }
 
@@ -104,7 +206,9 @@ impl Caller {
         allows: impl FnOnce(&Grant) -> bool,
         action: impl FnOnce() -> String,
     ) -> Result<(), Refusal> {
-        if self.grant.as_deref().is_none_or(allows) {
+        if self.is_public() {
+            return Err(Refusal::NOT_PUBLIC);
+        } else if self.grant.as_deref().is_none_or(allows) {
             return Ok(());
         }
         let message = format!("this token may not {}", action());

@@ -27,7 +27,7 @@ use epochwright_log::Offset;
 use crate::backpressure::Backpressure;
 use crate::latency::{CallTimer, SubmissionTimes};
 use crate::metrics::Metrics;
-use crate::outcome::{Refusal, write_answer};
+use crate::outcome::{Refusal, for_public, write_answer};
 use crate::reply_writer::SharedLine;
 use crate::routing::Routing;
 use crate::shards::{RecordLocation, RecordStatus, Shards};
@@ -376,7 +376,8 @@ impl InFlight {
             if let Some(times) = times {
                 self.timer.answered(number, &mut pending.times, times, now);
             }
-            let answer = reply.answer;
+            let answer =
+                if flows.client.is_public() { for_public(reply.answer) } else { reply.answer };
             let large = large_part(answer);
             let is_repeat = matches!((large, &*last), (Some(a), Some((b, _))) if ptr::eq(a, *b));
             if let Some(large) = large.filter(|_| !is_repeat) {

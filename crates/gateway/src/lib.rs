@@ -47,6 +47,7 @@ mod mix;
 mod openapi;
 mod outcome;
 mod previews;
+mod public;
 mod reads;
 mod reply_writer;
 mod routing;
@@ -77,6 +78,7 @@ use epochwright_api::limits;
 pub use events::{cursor_offsets, epoch_of};
 pub use http::{Access, MetricsPort};
 pub use openapi::openapi;
+pub use public::Public;
 
 use crate::backpressure::Backpressure;
 use crate::dispatch::Dispatcher;

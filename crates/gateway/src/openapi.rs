@@ -1,7 +1,7 @@
 //! Builds the OpenAPI document: the paths that every gateway has, plus one for each public
 //! function.
 
-use epochwright_engine::{Application, Function, Signature};
+use epochwright_engine::{Allow, Application, Function, FunctionId, Signature};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
 
@@ -27,11 +27,11 @@ pub fn openapi(application: &dyn Application) -> String {
             let [entity, name] =
                 [&function.entity, &function.name].map(|name| utf8_percent_encode(name, ESCAPED));
             let signature = description.functions.get(index).unwrap_or(&unknown);
+            let marks = application.allowed(FunctionId(index as u16));
             document["paths"][format!("/v1/call/{entity}/{{key}}/{name}")] =
-                json!({"post": operation(function, signature)});
-            if signature.read_only {
-                document["paths"][format!("/v1/read/{entity}/{{key}}/{name}")] =
-                    json!({"post": as_read(operation(function, signature), function)});
+                json!({"post": marked(operation(function, signature), marks, false)});
+            if signature.read_only || marks.contains(&Allow::Anyone) {
+                document["paths"][format!("/v1/read/{entity}/{{key}}/{name}")] = json!({"post": marked(as_read(operation(function, signature), function), marks, true)});
             }
         }
     }
@@ -65,6 +65,17 @@ fn widen_integers(schema: &mut Value) {
             (_, schema) => widen_integers(schema),
         }
     }
+}
+
+/// Says which end users may use it, and that it needs no token if it does not.
+fn marked(mut operation: Value, marks: &[Allow], is_read: bool) -> Value {
+    let marks = Vec::from_iter(marks.iter().filter(|mark| is_read || **mark != Allow::Anyone));
+    if !marks.is_empty() {
+        let mut schemes = vec![json!({"token": []}), json!({"user": []})];
+        schemes.extend(marks.contains(&&Allow::Anyone).then(|| json!({})));
+        (operation["x-allow"], operation["security"]) = (json!(marks), schemes.into());
+    }
+    operation
 }
 
 fn as_read(mut operation: Value, Function { entity, name, .. }: &Function) -> Value {

@@ -88,6 +88,11 @@ impl Refusal {
         "forbidden",
         "this token is for calls only; send the administration token",
     );
+    pub(crate) const NOT_PUBLIC: Self = Self::fixed(
+        StatusCode::FORBIDDEN,
+        "forbidden",
+        "this needs one of the cluster's own tokens",
+    );
     pub(crate) const OTHER_SITE: Self = Self::fixed(
         StatusCode::FORBIDDEN,
         "forbidden",
@@ -190,6 +195,41 @@ impl Refusal {
         write_error(self.code, &self.message, out);
         out.extend_from_slice(b"}\n");
         self.status
+    }
+}
+
+/// The runtime's codes whose messages may have an exception's text, stored values, or names from the source.
+const FAULTS: [&str; 19] = [
+    "panic",
+    "exception",
+    "bad_continuation",
+    "bad_event",
+    "bad_field",
+    "bad_job_name",
+    "bad_query",
+    "bad_time",
+    "bad_timer_name",
+    "bad_topic",
+    "not_deterministic",
+    "not_read_only",
+    "stale_field",
+    "unknown_index",
+    "unlisted_action",
+    "unlisted_entity",
+    "unreadable_arguments",
+    "unreadable_result",
+    "unreadable_state",
+];
+
+/// The answer as an end user or an anonymous client may see it.
+pub(crate) fn for_public(answer: Answer<'_>) -> Answer<'_> {
+    match answer {
+        Answer::Aborted { position, code, .. } if FAULTS.contains(&code) => Answer::Aborted {
+            position,
+            code,
+            message: "the application has failed; its logs say why",
+        },
+        other => other,
     }
 }
 

@@ -9,6 +9,7 @@ use epochwright_engine::{Action, Call, Function, FunctionId, Request};
 use crate::backpressure::{Account, Charge};
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
+use crate::public::ids;
 use crate::reply_writer::{ReplyWriter, Tag};
 use crate::traces::Trace;
 use crate::tuning::TUNING;
@@ -52,8 +53,9 @@ struct Entry {
 }
 
 impl Entry {
+    /// As the client knows it.
     fn id<'a>(&self, text: &'a str) -> &'a str {
-        &text[self.bounds[0] as usize..self.bounds[1] as usize]
+        ids::as_sent(&text[self.bounds[0] as usize..self.bounds[1] as usize])
     }
 }
 

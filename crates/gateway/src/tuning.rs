@@ -7,6 +7,7 @@ use std::time::Duration;
 
 pub(crate) struct Tuning {
     pub(crate) http: HttpTuning,
+    pub(crate) public: PublicTuning,
     pub(crate) browser: BrowserTuning,
     pub(crate) backlog: BacklogTuning,
     pub(crate) append: AppendTuning,
@@ -43,6 +44,33 @@ pub(crate) struct TracesTuning {
     pub(crate) per_second: u64,
     /// Room for one second's traces, which may come at once.
     pub(crate) queued_spans: usize,
+}
+
+/// End users and anonymous requests. Their rates and their watches are options.
+pub(crate) struct PublicTuning {
+    /// A page opens with many requests, so this much of a rate may be used at once.
+    pub(crate) burst: Duration,
+    /// An address may be that of an office or of a mobile network.
+    pub(crate) users_per_address: u32,
+    /// A call counts once more for each so many bytes, since those are logged.
+    pub(crate) bytes_per_call: usize,
+    /// Each takes about 400 bytes. One that is forgotten is checked again.
+    pub(crate) known_tokens: usize,
+    /// Few proxies pass a longer header.
+    pub(crate) token_bytes: usize,
+    /// Bad tokens can keep one core in so many busy.
+    pub(crate) cores_per_checker: usize,
+    /// How far the clock of an issuer or a client may be ahead. No token outlasts its `exp` by it.
+    pub(crate) clock_skew: Duration,
+    /// A key that the issuer has withdrawn works for at most this long.
+    pub(crate) key_renewal: Duration,
+    /// Users wait meanwhile.
+    pub(crate) keyless_retry: Duration,
+    /// Anyone can name an unknown key, and must not be able to flood the issuer through us.
+    pub(crate) extra_fetch_interval: Duration,
+    pub(crate) fetch_timeout: Duration,
+    /// A token with an unknown key waits this long for a fetch.
+    pub(crate) wait_for_keys: Duration,
 }
 
 /// Clients' connections.
@@ -282,6 +310,20 @@ pub(crate) const TUNING: Tuning = Tuning {
         check_interval: Duration::from_secs(1),
         retry_pause: Duration::from_millis(20),
         max_failures: 3,
+    },
+    public: PublicTuning {
+        burst: Duration::from_secs(10),
+        users_per_address: 20,
+        bytes_per_call: 4 << 10,
+        known_tokens: 500_000,
+        token_bytes: 16 << 10,
+        cores_per_checker: 4,
+        clock_skew: Duration::from_secs(10),
+        key_renewal: Duration::from_secs(30),
+        keyless_retry: Duration::from_secs(1),
+        extra_fetch_interval: Duration::from_secs(3),
+        fetch_timeout: Duration::from_secs(5),
+        wait_for_keys: Duration::from_secs(2),
     },
     http: HttpTuning {
         max_default_threads: 6,

@@ -12,7 +12,7 @@ use epochwright_api::canonical::Canonicalizer;
 use epochwright_api::checks::{check_key, check_size};
 use epochwright_cluster::overload::Flows;
 use epochwright_engine::actions::is_reserved;
-use epochwright_engine::{Application, FunctionId, Patience};
+use epochwright_engine::{Allow, Application, FunctionId, Patience};
 use hyper::StatusCode;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -61,6 +61,11 @@ impl Catalog {
         !self.application.actions().is_empty()
     }
 
+    /// Its marks. One that clients cannot call has none.
+    pub(crate) fn allowed(&self, entity: &str, function: &str) -> &[Allow] {
+        self.find(entity, function).map_or(&[], |id| self.application.allowed(id))
+    }
+
     fn find(&self, entity: &str, function: &str) -> Result<FunctionId, Refusal> {
         let unknown = |problem: String, choices: Vec<&str>| {
             let message = format!("{problem}; there are: {}", choices.join(", "));
@@ -105,7 +110,7 @@ pub(crate) struct Validator<'a> {
     gate: Gate<'a>,
     /// When the application last checked arguments, which is all that can take long.
     now: Instant,
-    caller: &'a Caller,
+    pub(crate) caller: &'a Caller,
     canonicalizer: Canonicalizer,
     /// The bytes that writing out numbers has added to this request.
     growth: usize,
@@ -171,10 +176,11 @@ impl<'a> Validator<'a> {
             *call;
         let finished = self.finished.take();
         check_id(id)?;
-        self.caller.check_call(entity, key, name)?;
-        if !is_read {
-            self.caller.check_id(id)?;
+        if finished.is_none() {
+            self.caller.spend(key.len() + arguments.len())?;
         }
+        self.caller.check_call(self.catalog, call)?;
+        let id = &*if is_read { id.into() } else { self.caller.stored_id(id) };
         check_key(key)?;
         let function = self.catalog.find(entity, name);
         let flows = Flows::of(entity, key, name).of_client(self.caller.client());
@@ -186,6 +192,7 @@ impl<'a> Validator<'a> {
             return Err(Refusal::OVERLOADED);
         }
         calls.push(id, key, flows, |text| {
+            self.caller.in_call().write(text);
             let start = text.len();
             let written = self.canonicalizer.write(arguments, text);
             self.growth += (text.len() - start).saturating_sub(arguments.len());
@@ -201,8 +208,11 @@ impl<'a> Validator<'a> {
                     });
                     self.now = Instant::now();
                     fits.ok_or(Refusal::SLOW_CHECK)?.map(|()| function).map_err(|problem| {
-                        let message = format!("wrong arguments for {entity}.{name}: {problem}");
-                        Refusal::bad_request(message)
+                        // The application's own validators may have raised it.
+                        Refusal::bad_request(match self.caller.is_public() {
+                            true => format!("wrong arguments for {entity}.{name}"),
+                            false => format!("wrong arguments for {entity}.{name}: {problem}"),
+                        })
                     })
                 }
                 Err(refusal) => Err(refusal),

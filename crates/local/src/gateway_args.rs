@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochwright_client::{Client, Options};
 
 use crate::Manifest;
+use crate::security::own_token_file;
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -26,7 +27,8 @@ pub struct GatewayArgs {
 
 impl GatewayArgs {
     pub fn token(&self) -> anyhow::Result<Option<String>> {
-        epochwright_link::client_token(self.token_file.as_deref())
+        let own = self.dir.as_deref().map(own_token_file).filter(|file| file.exists());
+        epochwright_link::client_token(self.token_file.as_ref().or(own.as_ref()).map(|it| &**it))
     }
 
     /// Whether `--dir` names a folder in which no cluster runs now.

@@ -6,9 +6,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use epochwright_link::{Credentials, Links, SecurityArgs, TokenArgs, write_secret};
+use epochwright_link::{Credentials, Links, client_token, write_secret};
 
 use crate::readiness::StatusClient;
+use crate::up::UpArgs;
 
 pub(crate) struct Security {
     /// The certificate that clients must trust, if there is TLS.
@@ -23,17 +24,23 @@ pub(crate) struct Security {
 }
 
 impl Security {
-    pub(crate) fn resolve(
-        args: &SecurityArgs,
-        tokens: &TokenArgs,
-        dir: &Path,
-    ) -> anyhow::Result<Self> {
+    pub(crate) fn resolve(up: &UpArgs, dir: &Path) -> anyhow::Result<Self> {
+        let UpArgs { security: args, tokens, public, .. } = up;
         let absolute = |folder: &PathBuf| {
             folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))
         };
         let folder = args.credentials.as_ref().map(absolute).transpose()?;
         let credentials = folder.as_ref().map(Credentials::in_folder);
-        let secrets = tokens.read(credentials.as_ref())?;
+        let mut secrets = tokens.read(credentials.as_ref())?;
+        // With an issuer, a request without a token is anonymous. So `up` and its runners need one.
+        let own = own_token_file(dir);
+        if public.oidc_issuer.is_some() && secrets.strongest().is_none() {
+            keep_secret(&own)?;
+            secrets.admin = client_token(Some(&own))?;
+            tracing::info!("the administration token is in {}", own.display());
+        } else if own.try_exists()? {
+            std::fs::remove_file(&own)?;
+        }
         let mut tokens = Vec::new();
         for (option, name, secret) in [
             ("--token-file", "call.token", &secrets.call),
@@ -61,11 +68,7 @@ impl Security {
     /// Gives the launcher's store keys of its own if the cluster has credentials, and returns their file.
     pub(crate) fn protect_store(&mut self, dir: &Path) -> anyhow::Result<Option<PathBuf>> {
         if self.ca.is_some() {
-            let file = self.store_key.insert(dir.join("secrets").join("store.key"));
-            if !file.try_exists()? {
-                let [a, b]: [u128; 2] = rand::random();
-                write_secret(file, &format!("{a:032x}{b:032x}"))?;
-            }
+            keep_secret(self.store_key.insert(dir.join("secrets").join("store.key")))?;
         }
         Ok(self.store_key.clone())
     }
@@ -92,6 +95,21 @@ impl Security {
             _ => [&self.insecure[..], &self.credentials, &self.tokens].concat(),
         }
     }
+}
+
+/// It exists only if `up` has had to make a token.
+pub(crate) fn own_token_file(dir: &Path) -> PathBuf {
+    dir.join("secrets").join("own.token")
+}
+
+/// Makes a random secret, unless the file has one.
+fn keep_secret(file: &Path) -> anyhow::Result<()> {
+    if !file.try_exists()? {
+        epochwright_disk::create_folder(file.parent().expect("it is in the cluster's folder"))?;
+        let [a, b]: [u128; 2] = rand::random();
+        write_secret(file, &format!("{a:032x}{b:032x}"))?;
+    }
+    Ok(())
 }
 
 fn naming(option: &str, path: &Path) -> [String; 2] {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use clap::builder::RangedI64ValueParser;
 use clap::value_parser;
-use epochwright_link::{SecurityArgs, TokenArgs};
+use epochwright_link::{PublicArgs, SecurityArgs, TokenArgs};
 use tracing::{info, warn};
 
 use crate::autoscaler::{Autoscaler, WorkerRange};
@@ -17,7 +17,7 @@ use crate::drain_command::DrainCommand;
 use crate::folder::{self, Folder};
 use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
-use crate::manifest::{Manifest, Process};
+use crate::manifest::{Manifest, Process, Role};
 use crate::readiness::Check;
 use crate::relaunch::SurvivingVersion;
 use crate::requests::Requests;
@@ -85,6 +85,8 @@ pub struct UpArgs {
     pub(crate) security: SecurityArgs,
     #[command(flatten)]
     pub(crate) tokens: TokenArgs,
+    #[command(flatten)]
+    pub(crate) public: PublicArgs,
     /// Give a node its own address and network namespace, so that a test can cut its links
     #[arg(long = "host", value_name = "NODE=IP[@NAMESPACE]", hide = true)]
     pub(crate) hosts: Vec<Host>,
@@ -182,7 +184,11 @@ fn run_once(
     {
         return Ok(());
     }
-    for process in topology.processes {
+    for mut process in topology.processes {
+        // The program that recovers may lack these options.
+        if process.role == Role::Gateway && purpose != Purpose::Recover {
+            process.command.extend(args.public.words());
+        }
         supervisor.start(process)?;
     }
     // There is no deadline for commits, because a recovery may have much to replay.

@@ -115,7 +115,7 @@ impl VisitMut for InferImpls {
 
 /// The function's declaration: from encoded arguments to the method, and from there to an encoded result.
 fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
-    let Signature { ident, internal, read_only, parameters, result, returns_result, .. } =
+    let Signature { ident, internal, read_only, marks, parameters, result, returns_result, .. } =
         signature;
     let name = ident.unraw().to_string();
     let names = Vec::from_iter(parameters.iter().map(Parameter::name));
@@ -149,6 +149,12 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
             method: || ::epochwright::action::type_of(<#entity>::#ident),
             internal: #internal,
             read_only: #read_only,
+            allowed: {
+                #[allow(unused_imports)]
+                use ::epochwright::glue::{ANYONE, OWNER, SIGNED_IN, claim, role};
+                const __MARKS: &[::epochwright::glue::Allow] = &[#(#marks),*];
+                __MARKS
+            },
             parameters: &[#(#names),*],
             describe: #describe,
             parameter_types: __parameter_types,

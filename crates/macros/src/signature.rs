@@ -3,9 +3,10 @@
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::ext::IdentExt;
+use syn::punctuated::Punctuated;
 use syn::{
-    Attribute, Error, FnArg, GenericArgument, Ident, ImplItemFn, Pat, PatType, PathArguments,
-    PathSegment, ReturnType, Type, Visibility, parse_quote,
+    Attribute, Error, Expr, FnArg, GenericArgument, Ident, ImplItemFn, Pat, PatType, PathArguments,
+    PathSegment, ReturnType, Token, Type, Visibility, parse_quote,
 };
 
 use crate::body::CONTEXT_METHODS;
@@ -16,6 +17,8 @@ pub(crate) struct Signature {
     pub(crate) ident: Ident,
     pub(crate) internal: bool,
     pub(crate) read_only: bool,
+    /// Those of `#[open_to]`.
+    pub(crate) marks: Vec<Expr>,
     pub(crate) parameters: Vec<Parameter>,
     /// What it returns when it does not abort.
     pub(crate) result: Type,
@@ -28,7 +31,7 @@ pub(crate) struct Parameter {
 }
 
 impl Signature {
-    /// `None` for a plain helper. Removes the method's `#[internal]` and `#[read_only]`.
+    /// `None` for a plain helper. Removes the method's `#[internal]`, `#[read_only]` and `#[open_to]`.
     pub(crate) fn take(method: &mut ImplItemFn) -> syn::Result<Option<Self>> {
         let ImplItemFn { attrs, vis, sig, .. } = method;
         let refuse = |at: &dyn ToTokens, message: &str| Err(Error::new_spanned(at, message));
@@ -44,6 +47,17 @@ impl Signature {
         let read_only = attrs.extract_if(.., |a| a.path().is_ident("read_only")).count() > 0;
         if read_only && sig.receiver().is_some_and(|receiver| receiver.mutability.is_some()) {
             return refuse(&sig.receiver(), "a `#[read_only]` function takes `&self`");
+        }
+        let mut marks = Vec::new();
+        for attribute in attrs.extract_if(.., |a| a.path().is_ident("open_to")) {
+            if internal || !matches!(vis, Visibility::Public(_)) {
+                return refuse(
+                    &attribute,
+                    "clients can call only a `pub` function that is not internal",
+                );
+            }
+            let parse = Punctuated::<Expr, Token![,]>::parse_separated_nonempty;
+            marks.extend(attribute.parse_args_with(parse)?);
         }
         if !internal && !matches!(vis, Visibility::Public(_)) {
             return Ok(None);
@@ -73,6 +87,7 @@ impl Signature {
             ident: sig.ident.clone(),
             internal,
             read_only,
+            marks,
             parameters: parameters.collect::<syn::Result<_>>()?,
             result,
             returns_result: inner.is_some(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use epochwright_engine::{
-    Application, Entries, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop, Stored,
+    Application, Caller, Entries, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop, Stored,
 };
 
 #[global_allocator]
@@ -82,6 +82,10 @@ impl Scope for Fixture {
 
     fn now(&mut self) -> u64 {
         0
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        Caller::Token
     }
 
     fn random(&mut self) -> u64 {

@@ -99,6 +99,8 @@ pub const HANDOVER_SEEDS: u64 = 1 << 28;
 pub const CRAMPED_SEEDS: u64 = 1 << 29;
 /// In seeds with this bit, most types are placed by a prefix of their keys.
 pub const PLACED_SEEDS: u64 = 1 << 30;
+/// In seeds with this bit, most calls come from the public, and functions ask who began their transactions.
+pub const CALLER_SEEDS: u64 = 1 << 26;
 /// In seeds with this bit, workers have the memory for standbys, and some faults aim at those.
 pub const ROOMY_SEEDS: u64 = 1 << 31;
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
@@ -128,6 +130,8 @@ pub struct Run {
 pub type Kind = fn(u64, bool) -> Run;
 
 fn placed(application: RandomApplication, seed: u64) -> RandomApplication {
+    let application =
+        if seed & CALLER_SEEDS == 0 { application } else { application.with_callers(seed) };
     if seed & PLACED_SEEDS == 0 { application } else { application.placed_by_prefix(seed) }
 }
 

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use epochwright_sim::{
-    COUNTING_SEEDS, Counts, ESCROW_SEEDS, MAP_SEEDS, PLACED_SEEDS, ROOMY_SEEDS, TINY_SEEDS,
-    additions, census, events, poison, recorded_poison, run, survey, survey_of, timers,
+    CALLER_SEEDS, COUNTING_SEEDS, Counts, ESCROW_SEEDS, MAP_SEEDS, PLACED_SEEDS, ROOMY_SEEDS,
+    TINY_SEEDS, additions, census, events, poison, recorded_poison, run, survey, survey_of, timers,
 };
 
 #[global_allocator]
@@ -19,6 +19,12 @@ fn keep_every_promise(seeds: Range<u64>) -> Counts {
 #[test]
 fn a_few_seeds_keep_every_promise() {
     keep_every_promise(0..48);
+}
+
+#[test]
+fn callers_are_kept_through_faults() {
+    keep_every_promise(CALLER_SEEDS..CALLER_SEEDS + 8);
+    keep_the_promises_of_timers(CALLER_SEEDS..CALLER_SEEDS + 8);
 }
 
 #[test]

@@ -17,8 +17,8 @@ use crate::jobs::{self, JobFunction};
 use crate::model::action::{Record, State, split_queue_key, start_function};
 use crate::model::application::live_types;
 use crate::{
-    Application, Description, FieldId, Function, FunctionId, Invocation, Json, Level, Scope, Shape,
-    Stop, StoredEntity, TypeSchema, imports, limits,
+    Allow, Application, Description, FieldId, Function, FunctionId, Invocation, Json, Level, Scope,
+    Shape, Stop, StoredEntity, TypeSchema, imports, limits,
 };
 
 #[derive(Clone, Copy)]
@@ -363,6 +363,13 @@ fn check(function: Builtin, json: &[u8]) -> serde_json::Result<()> {
 impl Application for Layer {
     fn functions(&self) -> &[Function] {
         &self.functions
+    }
+
+    fn allowed(&self, function: FunctionId) -> &[Allow] {
+        match self.kind(function) {
+            Kind::Own => self.inner.allowed(function),
+            _ => &[],
+        }
     }
 
     fn schema(&self) -> &[TypeSchema] {

@@ -17,7 +17,8 @@ use super::shard::{Change, Edit};
 use super::{ValueKind, values};
 use crate::model::index::NOTED;
 use crate::{
-    Application, Entries, FieldId, IntegerField, Invocation, Json, Level, Scope, Span, Stop, Stored,
+    Application, Caller, Entries, FieldId, IntegerField, Invocation, Json, Level, Scope, Span,
+    Stop, Stored,
 };
 
 /// One entity type.
@@ -394,6 +395,10 @@ impl Scope for Upkeep<'_> {
 
     fn now(&mut self) -> u64 {
         self.scope.now()
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        self.scope.caller()
     }
 
     fn random(&mut self) -> u64 {

@@ -17,7 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::action::{ActionType, Attempt, Ending, Given, Task};
 use super::field::FieldId;
 use super::index::IndexType;
-use crate::{Description, Entries, IntegerField, Level, Span, StoredEntity, TypeSchema};
+use crate::{
+    Allow, Caller, Description, Entries, IntegerField, Level, Span, StoredEntity, TypeSchema,
+};
 
 /// A result: JSON text, or between functions the application's own form. Most need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
@@ -52,6 +54,11 @@ pub trait Application: Send + Sync {
     fn version(&self) -> &str;
 
     fn functions(&self) -> &[Function];
+
+    /// Which end users may name this function. Without a mark, none may.
+    fn allowed(&self, _function: FunctionId) -> &[Allow] {
+        &[]
+    }
 
     /// Its types and fields, and those that it drops. A type that is left out is stored under its
     /// own name, and no upgrade checks it.
@@ -320,6 +327,9 @@ pub trait Scope {
 
     /// The next of a sequence of random numbers that every replay repeats.
     fn random(&mut self) -> u64;
+
+    /// Who began the transaction.
+    fn caller(&mut self) -> Caller<'_>;
 
     /// How many times its usual stack the function must be given: see [`Abort::out_of_stack`].
     fn stack_factor(&self) -> usize {

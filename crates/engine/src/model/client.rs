@@ -11,6 +11,14 @@ impl Client {
     /// The lower bits of a ticket, which number the call.
     pub const TICKET_SHIFT: u32 = 46;
 
+    /// All end users, and all requests without a token at a gateway that takes users.
+    pub const USERS: Self = Self(u16::MAX);
+    pub const ANONYMOUS: Self = Self(u16::MAX - 1);
+
+    pub fn is_public(self) -> bool {
+        self >= Self::ANONYMOUS
+    }
+
     pub fn of_ticket(ticket: u64) -> Self {
         Self((ticket >> Self::TICKET_SHIFT) as u16)
     }

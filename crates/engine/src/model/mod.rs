@@ -1,7 +1,9 @@
 //! The types that every other part of the engine uses: applications, keys, rows, requests and replies.
 
 pub(crate) mod action;
+pub mod allow;
 pub(crate) mod application;
+pub(crate) mod caller;
 pub(crate) mod client;
 pub(crate) mod description;
 pub(crate) mod diagnostic;

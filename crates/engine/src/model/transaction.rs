@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::expiry::Second;
 use crate::model::key::{EntityKey, KeyRef};
-use crate::{Client, FunctionId, Invocation, Json, RequestHash};
+use crate::model::{action, job};
+use crate::{Caller, Client, FunctionId, Invocation, Json, RequestHash};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 pub(crate) type Slot = u32;
@@ -113,7 +114,7 @@ pub(crate) struct Transaction {
     pub(crate) history: DeferralHistory,
     pub(crate) root: EntityKey,
     pub(crate) function: FunctionId,
-    /// For a timer, an encoded [`DueTimer`](super::timer::DueTimer).
+    /// They begin with the [`Caller`]. For a timer, an encoded [`DueTimer`](super::timer::DueTimer).
     arguments: Json,
 }
 
@@ -125,7 +126,16 @@ impl Transaction {
 
     pub(crate) fn invocation(&self) -> Invocation<'_> {
         let Self { function, root, arguments, .. } = self;
+        let arguments = if self.order.is_timer() { arguments } else { Caller::split(arguments).1 };
         Invocation { function: *function, key: root.name(), arguments, result_used: true }
+    }
+
+    /// Runners and operators call the runtime's own types, which call the application's continuations.
+    pub(crate) fn caller(&self) -> Caller<'_> {
+        if self.order.is_timer() || matches!(self.root.tag(), action::TAG | job::TAG) {
+            return Caller::System;
+        }
+        Caller::split(&self.arguments).0
     }
 
     /// About the memory that it takes while it is deferred.

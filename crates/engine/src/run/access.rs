@@ -16,8 +16,8 @@ use crate::model::row::Row;
 use crate::model::timer::TIMERS;
 use crate::tuning::TUNING;
 use crate::{
-    Application, Entries, FieldId, IntegerField, Invocation, Json, Level, RequestHash, Scope, Span,
-    Stamp, Stop, Stored, limits,
+    Application, Caller, Entries, FieldId, IntegerField, Invocation, Json, Level, RequestHash,
+    Scope, Span, Stamp, Stop, Stored, limits,
 };
 
 /// A visit's additions, each with its amount.
@@ -237,6 +237,7 @@ pub(super) struct Blind<'a> {
     pub(super) stamp: Stamp,
     pub(super) time_stands_still: bool,
     pub(super) request: RequestHash,
+    pub(super) caller: Caller<'a>,
     /// The hash of its key.
     pub(super) entity: u64,
     pub(super) draws: u64,
@@ -325,6 +326,10 @@ impl Scope for Blind<'_> {
             self.accesses.give_up();
         }
         self.stamp.time
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        self.caller
     }
 
     /// The number is the real one only in the visit's first call.

@@ -4,15 +4,15 @@ use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::schedule::Scheduled;
 use super::span::OpenSpan;
-use super::trace::TraceEntry;
+use super::trace::{self, TraceEntry};
 use super::{Catalog, Runner, limits, maps};
 use crate::model::diagnostic::{Detail, Diagnostic, Level, Recording};
 use crate::model::key::EntityKey;
 use crate::model::map::Tree;
 use crate::model::row::{Row, Value};
 use crate::{
-    Abort, Application, Entries, FieldId, FunctionId, Invocation, Json, Monitor, RequestHash,
-    Scope, Span, Stamp, Stop, Stored,
+    Abort, Application, Caller, Entries, FieldId, FunctionId, Invocation, Json, Monitor,
+    RequestHash, Scope, Span, Stamp, Stop, Stored,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +51,7 @@ pub(super) fn check(
 ) -> Checked {
     let Runner { time_stands_still, passes_only_json, .. } = *runner;
     let Runner { application, catalog, monitor, decoded, stamp, stack_factor, .. } = runner;
+    let (caller, trace) = trace::open(trace);
     let mut check = Check {
         application: &**application,
         catalog,
@@ -61,6 +62,7 @@ pub(super) fn check(
         stack_factor: *stack_factor,
         key,
         request,
+        caller,
         trace,
         copy: WorkingCopy::of(row.clone()),
         size: row.small.len(),
@@ -96,6 +98,7 @@ struct Check<'a> {
     stack_factor: usize,
     key: &'a EntityKey,
     request: RequestHash,
+    caller: Caller<'a>,
     /// What is left of it.
     trace: &'a [u8],
     copy: WorkingCopy,
@@ -326,6 +329,10 @@ impl Scope for Check<'_> {
             self.exit(&Err(Stop::needs_time()));
         }
         self.stamp.time
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        self.caller
     }
 
     fn random(&mut self) -> u64 {

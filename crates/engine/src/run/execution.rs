@@ -9,7 +9,7 @@ use super::maps::MapReads;
 use super::predictions::Origin;
 use super::result::{Hint, Run, TouchedEntity};
 use super::span::OpenSpan;
-use super::trace::TraceEntry;
+use super::trace::{self, TraceEntry};
 use super::{Runner, limits, too_large};
 use crate::model::extent::CopyExtent;
 use crate::model::key::EntityKey;
@@ -17,7 +17,7 @@ use crate::model::map::Spans;
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Transaction};
 use crate::tuning::TUNING;
-use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop};
+use crate::{Application, Caller, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop};
 
 /// Where a run finds its entities.
 type Source<'a> = dyn FnMut(&EntityKey) -> Option<Row> + 'a;
@@ -57,6 +57,7 @@ pub(super) fn run(
         has_assumed: false,
         is_new: transaction.order.lane() == Lane::New,
         request: transaction.request,
+        caller: transaction.caller(),
         run: Run { touches, limit: application.transaction_bytes(), ..Run::default() },
         current: 0,
         function: transaction.function,
@@ -103,6 +104,7 @@ struct Execution<'a, 'b> {
     has_assumed: bool,
     is_new: bool,
     request: RequestHash,
+    caller: Caller<'a>,
     run: Run,
     /// The entity whose function is running.
     current: usize,
@@ -126,7 +128,11 @@ struct Execution<'a, 'b> {
 impl Execution<'_, '_> {
     fn record(&mut self, entity: usize, entry: &TraceEntry) {
         if self.mode == RunMode::Optimistic && entity > 0 && self.stop.is_none() {
-            entry.record(&mut self.run.touches[entity].trace);
+            let trace = &mut self.run.touches[entity].trace;
+            if !matches!(self.caller, Caller::Token) && trace.is_empty() {
+                trace::begin(trace, self.caller);
+            }
+            entry.record(trace);
         }
     }
 
@@ -430,6 +436,7 @@ impl Execution<'_, '_> {
                     stamp,
                     time_stands_still,
                     request,
+                    caller: self.caller,
                     entity,
                     draws: 0,
                     monitor: &*self.runner.monitor,

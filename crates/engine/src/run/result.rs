@@ -71,6 +71,8 @@ pub(crate) struct Run {
     pub(crate) outcome: Option<Outcome>,
     /// It was interrupted before any guess, so more copies would not help.
     pub(crate) needs_serial_rows: bool,
+    /// Some function asked who began the transaction.
+    pub(crate) used_caller: bool,
     /// The root comes first.
     pub(crate) touches: KeyMap<TouchedEntity>,
     /// What counts towards [`TRANSACTION_BYTES`](crate::limits::TRANSACTION_BYTES), and that limit.

@@ -1,17 +1,34 @@
 //! What one transaction asked of one entity, and all that the entity said.
 //!
 //! A trace is a list of encoded [`TraceEntry`] values in program order. It breaks off where the run
-//! first stopped.
+//! first stopped. It begins with the caller, unless that is the usual one.
 
 use serde::{Deserialize, Serialize};
 
 use crate::model::encoding::append;
-use crate::{FunctionId, Json, Stop};
+use crate::{Caller, FunctionId, Json, Stop};
 
 /// The function with which a trace begins.
 pub(crate) fn first_function(trace: &[u8]) -> FunctionId {
-    let (_enter, function): (u8, _) = postcard::from_bytes(trace).expect("a trace");
+    let (_enter, function): (u8, _) = postcard::from_bytes(open(trace).1).expect("a trace");
     function
+}
+
+/// No entry begins with this byte.
+const CALLER: u8 = u8::MAX;
+
+#[cold]
+pub(super) fn begin(trace: &mut Vec<u8>, caller: Caller) {
+    append(trace, &(CALLER, caller));
+}
+
+/// The caller, and the entries.
+#[inline]
+pub(super) fn open(trace: &[u8]) -> (Caller<'_>, &[u8]) {
+    match trace {
+        [CALLER, rest @ ..] => postcard::take_from_bytes(rest).expect("a trace"),
+        entries => (Caller::Token, entries),
+    }
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use crate::model::{index, job};
 use crate::run::schedule::Scheduled;
 use crate::run::{self, Catalog};
 use crate::{
-    Answer, Application, Call, Entries, FieldId, FunctionId, Invocation, Json, Position,
+    Answer, Application, Call, Caller, Entries, FieldId, FunctionId, Invocation, Json, Position,
     RequestHash, Scope, Secret, Span, Stamp, Stop, Stored, TimerRun,
 };
 
@@ -163,7 +163,8 @@ impl Oracle {
             arguments: run.supplied.as_deref().unwrap_or(timer.arguments),
             result_used: false,
         };
-        let (expected, written, emitted) = self.invoke(run.request, invocation, stamp);
+        let (expected, written, emitted) =
+            self.invoke(run.request, Caller::System, invocation, stamp);
         let abort = run.abort.as_ref().map(|(code, message)| Stop::abort(code, message));
         if expected.as_ref().err() != abort.as_ref() {
             return Err(format!("{what} got {abort:?}, but a serial run gives {expected:?}"));
@@ -206,18 +207,26 @@ impl Oracle {
         stamp: Stamp,
     ) -> (Result<Json, Stop>, Fields, Vec<ExpectedEvent>) {
         let function = self.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
-        let Call { key, arguments, .. } = call;
-        self.invoke(request, Invocation { function, key, arguments, result_used: true }, stamp)
+        let (key, (caller, arguments)) = (call.key, Caller::split(call.arguments));
+        let caller = if crate::actions::is_reserved(call.entity) { Caller::System } else { caller };
+        self.invoke(
+            request,
+            caller,
+            Invocation { function, key, arguments, result_used: true },
+            stamp,
+        )
     }
 
     fn invoke(
         &self,
         request: RequestHash,
+        caller: Caller,
         invocation: Invocation,
         stamp: Stamp,
     ) -> (Result<Json, Stop>, Fields, Vec<ExpectedEvent>) {
         let mut serial = Serial {
             request,
+            caller,
             oracle: self,
             stamp,
             written: Fields::new(),
@@ -257,6 +266,7 @@ struct Serial<'a> {
     oracle: &'a Oracle,
     stamp: Stamp,
     request: RequestHash,
+    caller: Caller<'a>,
     written: Fields,
     emitted: Vec<ExpectedEvent>,
     /// The one that is running.
@@ -456,6 +466,10 @@ impl Scope for Serial<'_> {
             self.stop.get_or_insert(Stop::abort("no_answer", "it used a time that stood still"));
         }
         self.stamp.time
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        self.caller
     }
 
     fn random(&mut self) -> u64 {

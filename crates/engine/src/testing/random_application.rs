@@ -4,8 +4,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::random_maps::MapStatement;
 use crate::{
-    Application, Call, FieldId, Function, FunctionId, IntegerField, Invocation, Json, Leftovers,
-    Scope, Stop, Stored,
+    Application, Call, Caller, FieldId, Function, FunctionId, IntegerField, Invocation, Json,
+    Leftovers, Scope, Stop, Stored,
 };
 
 /// A small deterministic generator.
@@ -50,6 +50,7 @@ enum Statement {
     /// Returns, but for one value in this many.
     OnlyIf(u64),
     Draw,
+    AskForCaller,
     /// Calls on the caller's own key, or on one that the value chooses.
     Call {
         function: FunctionId,
@@ -103,6 +104,7 @@ pub struct RandomApplication {
     favourite: Option<u64>,
     /// The digit that ends the prefix by which each type is placed, if one does.
     separators: Vec<Option<u8>>,
+    callers: &'static [Caller<'static>],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -292,6 +294,7 @@ impl RandomApplication {
             transaction_bytes: crate::limits::TRANSACTION_BYTES,
             favourite: None,
             separators: Vec::new(),
+            callers: &[],
         }
     }
 
@@ -331,6 +334,20 @@ impl RandomApplication {
         self
     }
 
+    /// Has about half of its functions ask who began the transaction, and most of its calls come from the public.
+    pub fn with_callers(mut self, seed: u64) -> Self {
+        let rng = &mut SeededRng(!seed);
+        for body in &mut self.bodies[TYPES as usize..] {
+            if rng.below(2) == 0 {
+                body.insert(rng.below(body.len() as u64 + 1) as usize, Statement::AskForCaller);
+            }
+        }
+        Self {
+            callers: &[Caller::Token, Caller::Anonymous, Caller::User("1"), Caller::User("é{2")],
+            ..self
+        }
+    }
+
     /// Has its functions leave data behind, as a version does whose field is later dropped.
     pub fn littering(mut self) -> Self {
         self.bodies[TYPES as usize..].iter_mut().for_each(|body| body.push(Statement::Litter));
@@ -356,7 +373,16 @@ impl RandomApplication {
     pub fn random_call(&self, rng: &mut SeededRng) -> OwnedCall {
         let argument = rng.below(1000) * DEPTHS + rng.below(4);
         let function = self.favourite.filter(|_| rng.below(2) == 0);
-        self.call(function.unwrap_or_else(|| rng.below(FUNCTIONS)), rng.below(self.keys), argument)
+        let call = self.call(
+            function.unwrap_or_else(|| rng.below(FUNCTIONS)),
+            rng.below(self.keys),
+            argument,
+        );
+        let mut caller = String::new();
+        if !self.callers.is_empty() {
+            self.callers[rng.below(self.callers.len() as u64) as usize].write(&mut caller);
+        }
+        OwnedCall { arguments: caller + &call.arguments, ..call }
     }
 
     /// Calls that write nothing, and whose results between them depend on the whole state.
@@ -556,6 +582,10 @@ impl Application for RandomApplication {
                 }
                 Statement::Emit => {}
                 Statement::Litter => scope.write(DROPPED, &vec![1; 1 + value as usize / 2]),
+                Statement::AskForCaller => {
+                    let caller = scope.caller();
+                    value = mix(value, caller.subject().unwrap_or(caller.kind()).as_bytes());
+                }
                 Statement::Draw => value = mix(scope.random(), &scope.now().to_le_bytes()),
                 Statement::Call { function, own_key, result_used, swallows_errors }
                     if depth > 0 =>

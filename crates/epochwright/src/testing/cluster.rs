@@ -12,6 +12,7 @@ use epochwright_engine::{
     Topic, Unpublished,
 };
 
+use super::visitor::Identity;
 use super::{Outcome, Refusal};
 
 const PARTITIONS: u32 = 64;
@@ -102,7 +103,13 @@ impl Cluster {
     /// Returns the call's ticket, unless a gateway would reject it. A function that says that it only
     /// reads is sent as a read, as clients do.
     pub fn submit(&mut self, call: Call<'_>) -> Outcome<usize> {
-        let arguments = admit(&*self.application, &call)?;
+        self.submit_as(&Identity::Token, call)
+    }
+
+    pub fn submit_as(&mut self, identity: &Identity, call: Call<'_>) -> Outcome<usize> {
+        let mut arguments = String::new();
+        identity.caller().write(&mut arguments);
+        arguments += &admit(&*self.application, identity, &call, self.is_read(call))?;
         let call = Call { arguments: arguments.as_bytes(), ..call };
         let ticket = self.replies.len();
         self.replies.push(None);
@@ -111,10 +118,12 @@ impl Cluster {
         Ok(ticket)
     }
 
+    fn is_read(&self, call: Call<'_>) -> bool {
+        self.read_only.contains(&(call.entity.into(), call.function.into()))
+    }
+
     fn enqueue(&mut self, request: &Request<'_>) {
-        let is_read =
-            |call: Call| self.read_only.contains(&(call.entity.into(), call.function.into()));
-        let is_read = request.action.call().is_some_and(is_read);
+        let is_read = request.action.call().is_some_and(|call| self.is_read(call));
         if is_read { &mut self.reads } else { &mut self.waiting }.push(request);
     }
 
@@ -240,19 +249,29 @@ fn on_engine_thread(run: impl FnOnce() + Send) {
 }
 
 /// The checks that a gateway makes. Returns the arguments as it passes them on.
-fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<String> {
+fn admit(
+    application: &dyn Application,
+    identity: &Identity,
+    call: &Call<'_>,
+    is_read: bool,
+) -> Outcome<String> {
     let refuse = |code: &str, message| Refusal { code: code.into(), message };
     let Call { entity, function, .. } = *call;
     let mut functions = application.functions().iter();
-    let Some(id) = functions.position(|f| f.entity == entity && f.name == function && !f.internal)
-    else {
+    let id = functions.position(|f| f.entity == entity && f.name == function && !f.internal);
+    let id = id.map(|index| FunctionId(index as u16));
+    if !identity.may_call(id.map_or(&[], |id| application.allowed(id)), call.key, is_read) {
+        let message = format!("no mark of {entity}.{function} allows this caller");
+        return Err(refuse("forbidden", message));
+    }
+    let Some(id) = id else {
         return Err(refuse("unknown_function", format!("clients cannot call {entity}.{function}")));
     };
     let arguments = canonical_arguments(call.key, &String::from_utf8_lossy(call.arguments))
         .map_err(BadCall::into_code_and_message)
         .map_err(|(code, message)| refuse(code, message))?;
     application
-        .check_arguments(FunctionId(id as u16), arguments.as_bytes())
+        .check_arguments(id, arguments.as_bytes())
         .map_err(|problem| refuse("bad_request", problem))?;
     Ok(arguments)
 }

@@ -35,6 +35,8 @@ pub(crate) mod actions;
 pub(crate) mod cluster;
 mod jobs;
 mod routes;
+#[doc(hidden)]
+pub(crate) mod visitor;
 
 use std::cell::RefCell;
 use std::process::Command;
@@ -54,6 +56,9 @@ pub use self::actions::OpenAttempt;
 use self::cluster::{Cluster, Finished};
 pub use self::routes::Queued;
 use self::routes::{Immediate, Queue};
+use self::visitor::Identity;
+#[doc(inline)]
+pub use self::visitor::Visitor;
 use crate::index::Query;
 use crate::{Application, Entity, Functions, Index};
 
@@ -89,13 +94,13 @@ impl Kit {
 
     /// A typed reference whose calls run at once and return an [`Outcome`].
     pub fn entity<E: Functions>(&self, key: &str) -> E::Ref<Immediate<'_>> {
-        E::reference(Immediate(Queue { kit: self, key: key.into() }))
+        E::reference(Immediate(Queue { kit: self, identity: Identity::Token, key: key.into() }))
     }
 
     /// A typed reference whose calls wait until some outcome is asked for. All that are waiting
     /// then run concurrently, like the lines of a batch.
     pub fn queue<E: Functions>(&self, key: &str) -> E::Ref<Queue<'_>> {
-        E::reference(Queue { kit: self, key: key.into() })
+        E::reference(Queue { kit: self, identity: Identity::Token, key: key.into() })
     }
 
     /// All of an index, as a client reads it.
@@ -161,7 +166,11 @@ impl Kit {
     }
 
     fn submit<T>(&self, call: Call<'_>) -> Queued<'_, T> {
-        Queued::new(self, self.cluster.borrow_mut().submit(call))
+        self.submit_as(&Identity::Token, call)
+    }
+
+    fn submit_as<T>(&self, identity: &Identity, call: Call<'_>) -> Queued<'_, T> {
+        Queued::new(self, self.cluster.borrow_mut().submit_as(identity, call))
     }
 
     fn finish(&self, ticket: usize) -> Finished {

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use epochwright_engine::{Call, Position, indexes};
 use serde::de::DeserializeOwned;
 
+use super::visitor::Identity;
 use super::{Kit, Outcome};
 use crate::Functions;
 use crate::index::{Page, Reader};
@@ -12,6 +13,7 @@ use crate::route::{Route, Unchecked};
 
 pub struct Queue<'kit> {
     pub(super) kit: &'kit Kit,
+    pub(super) identity: Identity,
     pub(super) key: String,
 }
 
@@ -24,7 +26,10 @@ impl<'kit> Route for Queue<'kit> {
 
     fn call<E: Functions, T>(&self, function: usize, arguments: &[u8]) -> Queued<'kit, T> {
         let function = E::DECLARATIONS[function].name;
-        self.kit.submit(Call { entity: E::NAME, key: &self.key, function, arguments })
+        self.kit.submit_as(
+            &self.identity,
+            Call { entity: E::NAME, key: &self.key, function, arguments },
+        )
     }
 }
 

@@ -1,9 +1,11 @@
 //! Authorization of HTTP requests.
 //!
 //! If tokens are configured, a request needs the right one, which a web page cannot know. Otherwise
-//! every client is trusted, except a browser that acts for another site's page: see `cross_site`.
+//! every client is trusted, except a browser that acts for another site's page: see `cross_site`. With an
+//! issuer, a request that has none of the cluster's own tokens is from the [public](crate::public).
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use epochwright_link::{
     Acceptor, Insecure, NamedTokens, Reloaded, SecurityArgs, TokenArgs, Tokens,
@@ -16,14 +18,21 @@ use super::cross_site;
 use crate::backpressure::Token;
 use crate::caller::Caller;
 use crate::outcome::Refusal;
+use crate::public::Public;
 
 /// The permission that a path needs or a token grants. Each includes the ones before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Permission {
+pub(crate) enum Permission {
     Anyone,
+    /// End users and anonymous requests. A path that takes them must check each function's marks.
+    Public,
     Call,
     Administer,
 }
+
+pub(crate) type Identity = (Permission, Caller);
+/// Who has sent a request, or what to tell a stranger.
+pub(crate) type Identified = Result<Identity, Refusal>;
 
 /// The access rules of an HTTP port. The default suits a loopback port without tokens or TLS.
 #[derive(Default)]
@@ -32,6 +41,7 @@ pub struct Access {
     /// Only hashes of the tokens are kept. They compare in constant time.
     tokens: Vec<(blake3::Hash, Permission)>,
     named_tokens: Option<Reloaded<NamedTokens>>,
+    public: Option<Arc<Public>>,
     /// The sites whose pages may use this port from a browser.
     origins: Vec<HeaderValue>,
     /// If true, clients may reach the port by host names that this process does not know.
@@ -67,6 +77,7 @@ impl Access {
             acceptor: credentials.as_ref().map_or(Ok(Acceptor::default()), Acceptor::https)?,
             tokens: rights.into_iter().filter_map(hash).collect(),
             named_tokens: credentials.map(|folder| folder.named_tokens()).transpose()?,
+            public: None,
             origins: Vec::new(),
             beyond_loopback,
         })
@@ -76,6 +87,12 @@ impl Access {
     #[must_use]
     pub fn with_origins(self, origins: Vec<HeaderValue>) -> Self {
         Self { origins, ..self }
+    }
+
+    /// Lets end users and anonymous requests use the functions that allow them.
+    #[must_use]
+    pub fn with_public(self, public: Option<Public>) -> Self {
+        Self { public: public.map(Arc::new), ..self }
     }
 
     /// For a port that clients reach only through loopback, whatever address it listens on.
@@ -89,36 +106,65 @@ impl Access {
         self.origins.iter().find(|origin| headers.get(ORIGIN) == Some(origin))
     }
 
-    pub(super) fn check(&self, head: &Parts, needed: Permission) -> Result<Caller, Refusal> {
-        if self.tokens.is_empty() {
-            if self.allowed_origin(&head.headers).is_none() {
-                cross_site::check(head, self.beyond_loopback)?;
-            }
-            return Ok(Caller::default());
+    pub(super) fn has_origins(&self) -> bool {
+        !self.origins.is_empty()
+    }
+
+    pub(super) fn has_public(&self) -> bool {
+        self.public.is_some()
+    }
+
+    fn trusts_everyone(&self) -> bool {
+        self.tokens.is_empty() && !self.has_public()
+    }
+
+    /// Who has sent a request over a connection from `peer`, unless that needs [`Self::check_user`].
+    pub(super) fn known(&self, headers: &HeaderMap, peer: IpAddr) -> Option<Identity> {
+        if self.trusts_everyone() {
+            return Some((Permission::Administer, Caller::default()));
         }
-        match self.identify(token_hash(&head.headers)) {
-            (permission, caller) if permission >= needed => Ok(caller),
-            (Permission::Anyone, _) => Err(Refusal::UNAUTHORIZED),
-            _ => Err(Refusal::NOT_AN_ADMINISTRATOR),
+        let caller = match token_hash(headers) {
+            Some(hash) if let Some(identity) = self.own_token(hash) => return Some(identity),
+            Some(hash) => Caller::user(self.public.as_ref()?.known(hash)?),
+            None if headers.contains_key(AUTHORIZATION) => return None,
+            None => Caller::anonymous(self.public.as_ref()?.allowance_of(peer, headers)),
+        };
+        Some((Permission::Public, caller))
+    }
+
+    /// Finds out whether a token that is not known is an end user's.
+    pub(super) async fn check_user(&self, headers: &HeaderMap, peer: IpAddr) -> Identified {
+        let (public, token) =
+            self.public.as_ref().zip(bearer(headers)).ok_or(Refusal::UNAUTHORIZED)?;
+        let user = public.check(token, &public.allowance_of(peer, headers)).await?;
+        Ok((Permission::Public, Caller::user(user)))
+    }
+
+    pub(super) fn check(
+        &self,
+        head: &Parts,
+        identity: Identified,
+        needed: Permission,
+    ) -> Result<Caller, Refusal> {
+        if self.trusts_everyone() && self.allowed_origin(&head.headers).is_none() {
+            cross_site::check(head, self.beyond_loopback)?;
+        }
+        match identity {
+            Ok((permission, caller)) if permission >= needed => Ok(caller),
+            Ok((Permission::Public, _)) => Err(Refusal::NOT_PUBLIC),
+            Ok(_) => Err(Refusal::NOT_AN_ADMINISTRATOR),
+            Err(_) if needed == Permission::Anyone => Ok(Caller::default()),
+            Err(refusal) => Err(refusal),
         }
     }
 
-    /// Whether this port has tokens, and the request has none of them.
-    pub(super) fn is_stranger(&self, headers: &HeaderMap) -> bool {
-        self.known_token(headers).is_none()
-    }
-
-    /// The token that a request counts against, unless it is a stranger's.
-    pub(super) fn known_token(&self, headers: &HeaderMap) -> Option<Token> {
-        if self.tokens.is_empty() {
-            return Some(None);
-        }
-        self.identify(token_hash(headers)).1.token.map(Some)
-    }
-
-    /// A named token may have been revoked or replaced while the request's body arrived.
+    /// A token may have expired, or been revoked or replaced, while the request's body arrived.
     pub(super) fn check_again(&self, head: &Parts, caller: &Caller) -> Result<Caller, Refusal> {
-        if caller.grant.is_some() { self.check(head, Permission::Call) } else { Ok(caller.clone()) }
+        if caller.grant.is_none() {
+            return caller.check_expiry().map(|()| caller.clone());
+        }
+        let identity = token_hash(&head.headers).and_then(|hash| self.own_token(hash));
+        self.check(head, identity.ok_or(Refusal::UNAUTHORIZED), Permission::Call)
     }
 
     /// A check for a stream of events, which can outlast its token.
@@ -133,22 +179,16 @@ impl Access {
         }
     }
 
-    fn identify(&self, hash: Option<blake3::Hash>) -> (Permission, Caller) {
-        let token = hash.map(Into::into);
-        if let Some((_, permission)) = self.tokens.iter().find(|(token, _)| Some(*token) == hash) {
-            let only_calls = *permission != Permission::Administer;
-            return (*permission, Caller { grant: None, only_calls, token });
-        }
-        let grant = || self.named_tokens.as_ref()?.get().get(&hash?).cloned();
-        match grant() {
-            Some(grant) if grant.admin => {
-                (Permission::Administer, Caller { grant: Some(grant), only_calls: false, token })
+    fn own_token(&self, hash: blake3::Hash) -> Option<Identity> {
+        let (permission, grant) = match self.tokens.iter().find(|(token, _)| *token == hash) {
+            Some((_, permission)) => (*permission, None),
+            None => {
+                let grant = self.named_tokens.as_ref()?.get().get(&hash).cloned()?;
+                (if grant.admin { Permission::Administer } else { Permission::Call }, Some(grant))
             }
-            Some(grant) => {
-                (Permission::Call, Caller { grant: Some(grant), only_calls: true, token })
-            }
-            None => (Permission::Anyone, Caller::default()),
-        }
+        };
+        let (only_calls, token) = (permission != Permission::Administer, Some(hash.into()));
+        Some((permission, Caller { grant, only_calls, token, person: None }))
     }
 }
 
@@ -157,9 +197,13 @@ pub(super) fn token(headers: &HeaderMap) -> Token {
 }
 
 fn token_hash(headers: &HeaderMap) -> Option<blake3::Hash> {
+    bearer(headers).map(blake3::hash)
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     const SCHEME: &[u8] = b"Bearer ";
     (headers.get(AUTHORIZATION))
         .and_then(|header| header.as_bytes().split_at_checked(SCHEME.len()))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
-        .map(|(_, secret)| blake3::hash(secret.trim_ascii()))
+        .map(|(_, secret)| secret.trim_ascii())
 }

@@ -35,6 +35,7 @@ impl Frontend {
         let (received, account) = (Instant::now(), &self.backpressure.account(caller.token));
         let unread = &account.unread;
         self.backpressure.check(account)?;
+        caller.spend(0)?;
         let body =
             body::receive(head, body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
         let (caller, parent) = (&self.access.check_again(head, caller)?, &routes::parent(head));
@@ -126,7 +127,10 @@ impl Frontend {
                     Err(_) if validator.has_unfinished_check() => break,
                     Err(refusal) => refuse(refusal, line.id.as_ref().map(|id| &*id.0)),
                 },
-                Err(refusal) => refuse(refusal, salvage_id(line).as_deref()),
+                Err(refusal) => {
+                    let _ = validator.caller.spend(line.len());
+                    refuse(refusal, salvage_id(line).as_deref());
+                }
             }
             *lines = later;
         }

@@ -8,16 +8,6 @@ use hyper::{HeaderMap, StatusCode};
 
 use super::response::{JSON, Response, whole};
 
-/// Parses an origin as browsers write it, which is the only form that would ever match.
-pub(crate) fn parse_origin(text: &str) -> anyhow::Result<HeaderValue> {
-    let host = text.strip_prefix("https://").or(text.strip_prefix("http://"));
-    anyhow::ensure!(
-        host.is_some_and(|host| !host.is_empty() && !host.contains(['/', '*'])),
-        "write one origin without a path, such as https://staff.example.com"
-    );
-    Ok(text.to_ascii_lowercase().parse()?)
-}
-
 /// The answer to the `OPTIONS` request that a browser sends before it sends a token. The page is
 /// trusted, so it may send any header, such as those that tracing libraries add.
 pub(super) fn preflight(request: &HeaderMap) -> Response {
@@ -30,10 +20,11 @@ pub(super) fn preflight(request: &HeaderMap) -> Response {
     response
 }
 
-/// Lets a page from `origin` read the response.
-pub(super) fn share(response: &mut Response, origin: HeaderValue) {
+/// Lets a page from `origin` read the response. Without one, it only keeps a cache from giving it to such a page.
+pub(super) fn share(response: &mut Response, origin: Option<HeaderValue>) {
+    response.headers_mut().append(VARY, HeaderValue::from_static("origin"));
+    let Some(origin) = origin else { return };
     response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
     let exposed = HeaderValue::from_static("retry-after");
     response.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, exposed);
-    response.headers_mut().insert(VARY, HeaderValue::from_static("origin"));
 }

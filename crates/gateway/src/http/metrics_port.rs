@@ -8,7 +8,7 @@ use hyper::{Method, Request, StatusCode};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
-use super::access::{Access, Permission};
+use super::access::{Access, Identified, Permission};
 use super::open_requests::OpenRequest;
 use super::response::{JSON, Response, healthy, readiness, whole};
 use super::{Handler, accept};
@@ -50,12 +50,17 @@ impl Handler for MetricsPort {
         &self.access
     }
 
-    async fn respond(&self, request: Request<Incoming>, _: &OpenRequest) -> Response {
+    async fn respond(
+        &self,
+        request: Request<Incoming>,
+        identity: Identified,
+        _: &OpenRequest,
+    ) -> Response {
         let (head, _) = request.into_parts();
         let path = head.uri.path();
         let is_probe = matches!(path, "/healthz" | "/readyz");
         let needed = if is_probe { Permission::Anyone } else { Permission::Administer };
-        let refusal = match (self.access.check(&head, needed), path) {
+        let refusal = match (self.access.check(&head, identity, needed), path) {
             (Err(refusal), _) => refusal,
             (_, "/metrics") => return whole(StatusCode::OK, CONTENT_TYPE, (self.render)()),
             (_, "/healthz") => return healthy(),

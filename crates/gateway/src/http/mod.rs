@@ -5,7 +5,7 @@ mod actions;
 mod batch;
 mod batcher;
 mod body;
-pub(crate) mod cors;
+mod cors;
 mod cross_site;
 mod delivery;
 mod imports;
@@ -44,6 +44,7 @@ pub use access::Access;
 pub(crate) use batcher::Batcher;
 pub use metrics_port::MetricsPort;
 
+use self::access::Identified;
 use self::delivery::Deliveries;
 use self::open_requests::{OpenRequest, OpenRequests};
 use self::response::Response;
@@ -83,6 +84,7 @@ pub(crate) trait Handler: Send + Sync + 'static {
     fn respond(
         &self,
         request: Request<Incoming>,
+        identity: Identified,
         open: &OpenRequest,
     ) -> impl Future<Output = Response> + Send;
 
@@ -168,6 +170,7 @@ async fn serve_connection(
     visitor: Visitor,
 ) {
     delivery::report_small_steps(&socket);
+    let Ok(peer) = socket.peer_addr().map(|address| address.ip()) else { return };
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
     let (deliveries, streams) =
@@ -178,12 +181,21 @@ async fn serve_connection(
         !unread.may_take(0, TUNING.http.max_unread_responses)
             || frontend.is_short_of_memory(requests.token())
     };
-    let service = service_fn(|request: Request<Incoming>| {
-        let token = frontend.access().known_token(request.headers());
-        visitor.begin_request(token);
-        if token.is_some_and(|token| requests.show(token, &port)) {
-            deliveries.assign_to(&port.unread_responses.of(requests.token()));
+    let count_against = Arc::new({
+        let (visitor, requests) = (visitor.clone(), requests.clone());
+        let (deliveries, port) = (deliveries.clone(), port.clone());
+        move |token: Option<Token>| {
+            visitor.begin_request(token);
+            if token.is_some_and(|token| requests.show(token, &port)) {
+                deliveries.assign_to(&port.unread_responses.of(requests.token()));
+            }
         }
+    });
+    let service = service_fn(|request: Request<Incoming>| {
+        let known = frontend.access().known(request.headers(), peer);
+        let token = known.as_ref().map(|(_, caller)| caller.token);
+        count_against(token);
+        let known = known.ok_or_else(|| count_against.clone());
         deliveries.begin_request();
         let open = requests.open(&request, token.flatten(), &port);
         if open.is_none() {
@@ -192,12 +204,19 @@ async fn serve_connection(
         let (frontend, deliveries) = (frontend.clone(), deliveries.clone());
         async move {
             let Some(open) = open else { return Err("too many requests are open") };
+            let identity = match known {
+                Ok(identity) => Ok(identity),
+                Err(count_against) => {
+                    let checked = Box::pin(frontend.access().check_user(request.headers(), peer));
+                    checked.await.inspect(|(_, caller)| count_against(Some(caller.token)))
+                }
+            };
             let origin = frontend.access().allowed_origin(request.headers()).cloned();
             let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
                 true => cors::preflight(request.headers()),
-                false => frontend.respond(request, &open).await,
+                false => frontend.respond(request, identity, &open).await,
             };
-            if let Some(origin) = origin {
+            if frontend.access().has_origins() {
                 cors::share(&mut response, origin);
             }
             Ok(deliveries.follow(response, open))

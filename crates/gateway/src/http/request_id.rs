@@ -47,7 +47,7 @@ impl Frontend {
         let Some(Ok(bare)) = id.starts_with('"').then(|| serde_json::from_str::<String>(id)) else {
             return Ok(id.into());
         };
-        if check_id(id).and(caller.check_id(id)).is_err() {
+        if caller.is_public() || check_id(id).and(caller.check_id(id)).is_err() {
             return Ok(bare.into());
         }
         match Box::pin(self.lookup(caller, id)).await?.0 {

@@ -13,7 +13,7 @@ use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
-use super::access::{Access, Permission};
+use super::access::{Access, Identified, Permission};
 use super::batcher::Reply;
 use super::open_requests::OpenRequest;
 use super::request_id::{self, IDEMPOTENCY_KEY, UNREADABLE_ID};
@@ -106,10 +106,12 @@ impl<'a> Route<'a> {
         })
     }
 
-    fn needs(self) -> Permission {
+    fn needs(self, has_public: bool) -> Permission {
         match self {
+            Self::File(..) if has_public => Permission::Call,
             Self::Health | Self::Readiness | Self::File(..) => Permission::Anyone,
-            Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Permission::Call,
+            Self::Call(..) | Self::Batch | Self::Lookup(_) => Permission::Public,
+            Self::OpenApi => Permission::Call,
             Self::Events(_) | Self::Topic(_) | Self::Index(_) | Self::Import(_) => Permission::Call,
             Self::Types | Self::Entities(_) | Self::Indexes => Permission::Administer,
             Self::Actions | Self::Action(_) => Permission::Administer,
@@ -156,12 +158,19 @@ impl Handler for Frontend {
         is_nearly(unread.used(), limit) && unread.of(token).is_heavy(limit)
     }
 
-    async fn respond(&self, request: Request<Incoming>, open: &OpenRequest) -> Response {
+    async fn respond(
+        &self,
+        request: Request<Incoming>,
+        identity: Identified,
+        open: &OpenRequest,
+    ) -> Response {
         let (head, mut body) = request.into_parts();
         let route = Route::parse(head.uri.path());
         let allowed = route.as_ref().map_or("", |route| route.method());
-        let caller =
-            self.access.check(&head, route.as_ref().map_or(Permission::Call, |it| it.needs()));
+        let is_stranger = !matches!(identity, Ok((Permission::Call | Permission::Administer, _)));
+        let needed =
+            route.as_ref().map_or(Permission::Call, |it| it.needs(self.access.has_public()));
+        let caller = self.access.check(&head, identity, needed);
         let id = match route {
             Ok(Route::Call(..) | Route::Indexes | Route::Index(_)) => {
                 request_id::of_call(&head, caller.as_ref().unwrap_or(&Caller::default()))
@@ -176,7 +185,7 @@ impl Handler for Frontend {
         };
 
         // HTTP/2 can refuse a body without breaking the connection, and a stranger's is worth no memory.
-        if head.version != Version::HTTP_2 || !self.access.is_stranger(&head.headers) {
+        if head.version != Version::HTTP_2 || !is_stranger {
             Box::pin(body::discard(body, open)).await;
         }
         let mut text = Vec::new();
@@ -344,7 +353,7 @@ impl Frontend {
     pub(super) async fn lookup(&self, caller: &Caller, id: &str) -> Result<Reply, Refusal> {
         check_id(id)?;
         let reply = self.batcher.submit_call(caller.token, |calls| {
-            calls.push_lookup(id, caller.client());
+            calls.push_lookup(&caller.stored_id(id), caller.client());
             Ok(())
         })?;
         reply.await.map_err(|_| Refusal::UNAVAILABLE)

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::Port;
 use super::open_requests::OpenRequests;
-use crate::backpressure::{Charge, Token};
+use crate::backpressure::{ANONYMOUS, Charge, Token, USERS};
 use crate::tuning::TUNING;
 
 /// hyper holds no more than this, however long a body that is being discarded.
@@ -57,7 +57,7 @@ impl Strangers {
 /// The other end of one connection.
 #[derive(Clone)]
 pub(super) struct Visitor {
-    /// `None` once it has shown a token.
+    /// `None` once it has shown one of the cluster's own tokens.
     stranger: Arc<Mutex<Option<Stranger>>>,
     place: Arc<Mutex<Place>>,
 }
@@ -100,8 +100,12 @@ impl Visitor {
     /// `token` is `None` for a stranger's request.
     pub(super) fn begin_request(&self, token: Option<Token>) {
         let mut stranger = self.stranger.lock();
-        let Some(token) = token else { return stranger.iter_mut().for_each(|it| it.read = 0) };
-        *stranger = None;
+        stranger.iter_mut().for_each(|it| it.read = 0);
+        let Some(token) = token else { return };
+        // Anyone can be one of those, so their unfinished headers stay within the budget.
+        if !matches!(token, USERS | ANONYMOUS) {
+            *stranger = None;
+        }
         let Place { port, number, most, charge } = &mut *self.place.lock();
         if charge.is_none()
             && let share = port.places.of(token)
@@ -195,14 +199,14 @@ mod tests {
 
     use super::*;
     use crate::http::response::{Response, healthy};
-    use crate::http::{Access, Handler, OpenRequest, accept_at_most, serve_connection};
+    use crate::http::{Access, Handler, Identified, OpenRequest, accept_at_most, serve_connection};
 
     impl Handler for Access {
         fn access(&self) -> &Access {
             self
         }
 
-        async fn respond(&self, _: Request<Incoming>, _: &OpenRequest) -> Response {
+        async fn respond(&self, _: Request<Incoming>, _: Identified, _: &OpenRequest) -> Response {
             healthy()
         }
     }

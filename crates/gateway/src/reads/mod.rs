@@ -25,7 +25,7 @@ use crate::held::{Held, ReplyFrame};
 use crate::in_flight::{TICKETS_EACH, large_part, split_ticket};
 use crate::links::LinkEvent;
 use crate::metrics::Metrics;
-use crate::outcome::{Refusal, write_answer};
+use crate::outcome::{Refusal, for_public, write_answer};
 use crate::submission::Submission;
 use crate::tuning::TUNING;
 
@@ -220,7 +220,7 @@ impl InFlightReads {
             trace.finish(&answer, &[]);
         }
         let function = calls.function(index);
-        let Some((label, .., tag)) = calls.answer(index) else { return };
+        let Some((label, flows, _, tag)) = calls.answer(index) else { return };
         if let Some(function) = function {
             metrics.functions.record(function, label, &answer, now - *received);
         }
@@ -228,6 +228,7 @@ impl InFlightReads {
             client.expect(pending.unanswered);
             self.unflushed.push(number);
         }
+        let answer = if flows.client.is_public() { for_public(answer) } else { answer };
         let fits = large_part(answer).is_none() || client.takes_large_reply();
         client.write(tag, metrics, |out| match fits {
             true => write_answer(label, answer, out),

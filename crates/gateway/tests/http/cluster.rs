@@ -12,8 +12,9 @@ use epochwright_cluster::{
     Checkpoint, ControlLog, ControlRecord, Cut, EpochAttempt, EventProgress, Handshake, Member,
     TopicChange, TopicRecord, View, WorkerFrame,
 };
+use epochwright_engine::allow::{ANYONE, OWNER, SIGNED_IN, claim, role};
 use epochwright_engine::{
-    Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
+    Action, Allow, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
     Position, Reply, Request, Scope, Secret, Stop,
 };
 use epochwright_gateway::{Access, serve};
@@ -32,16 +33,35 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 pub(crate) const SHARDS: u16 = 4;
 
 /// `echo.say` takes anything but `{"wrong": …}`, `echo.refuse` aborts, `echo.hidden` is internal.
-pub(crate) struct Echo(Vec<Function>);
+pub(crate) struct Echo(Vec<Function>, Vec<Vec<Allow>>);
 
 impl Echo {
     pub(crate) fn new() -> Arc<Self> {
+        Self::of(vec![("hidden", vec![]), ("say", vec![]), ("refuse", vec![])])
+    }
+
+    /// It has further functions like `say`, for end users.
+    pub(crate) fn with_marks() -> Arc<Self> {
+        Self::of(vec![
+            ("hidden", vec![SIGNED_IN]),
+            ("say", vec![]),
+            ("refuse", vec![SIGNED_IN]),
+            ("own", vec![OWNER, role("staff")]),
+            ("open", vec![SIGNED_IN]),
+            ("golden", vec![claim("tier", "gold")]),
+            ("show", vec![ANYONE]),
+        ])
+    }
+
+    fn of(marked: Vec<(&str, Vec<Allow>)>) -> Arc<Self> {
         let function = |name: &str| Function {
             entity: "echo".into(),
             name: name.into(),
             internal: name == "hidden",
         };
-        Arc::new(Self(["hidden", "say", "refuse"].map(function).into()))
+        let (functions, marks) =
+            marked.into_iter().map(|(name, marks)| (function(name), marks)).unzip();
+        Arc::new(Self(functions, marks))
     }
 }
 
@@ -52,6 +72,10 @@ impl Application for Echo {
 
     fn functions(&self) -> &[Function] {
         &self.0
+    }
+
+    fn allowed(&self, function: FunctionId) -> &[Allow] {
+        &self.1[usize::from(function.0)]
     }
 
     fn check_arguments(&self, _: FunctionId, arguments: &[u8]) -> Result<(), String> {
@@ -109,6 +133,11 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// Those of the calls that have run.
+    pub(crate) fn ids(&self) -> impl Iterator<Item = &str> {
+        self.done.keys().map(|id| &**id)
+    }
+
     /// Runs an epoch on whatever is new in the shards.
     fn run(&mut self) {
         let Some(view) = self.view.clone().filter(|_| self.open_cut.is_none()) else { return };
@@ -180,7 +209,7 @@ impl State {
     }
 
     /// The keys `never` and `shed` get no answer and `Shed`, and `large` gets a result of 1 MiB.
-    /// `hot` is overloaded.
+    /// `hot` is overloaded, and `raises` has an exception.
     fn answer(&mut self, request: &Request<'_>, replies: &mut Vec<u8>) {
         let mut reply =
             |answer: Answer<'_>| Reply { ticket: request.ticket, answer }.write(replies);
@@ -207,6 +236,8 @@ impl State {
             reply(Answer::IdReused);
         } else if first["function"] == "refuse" {
             reply(Answer::Aborted { position, code: "no", message: "a \"firm\"\nno" });
+        } else if first["key"] == "raises" {
+            reply(Answer::Aborted { position, code: "exception", message: "KeyError: secret" });
         } else if first["key"] == "large" {
             reply(Answer::Committed { position, result: &[b'1'; 1 << 20] });
         } else {
@@ -258,10 +289,14 @@ impl Cluster {
     }
 
     pub(crate) async fn start_gateway(&self, access: Access) -> SocketAddr {
+        self.serve(Echo::new(), access).await
+    }
+
+    pub(crate) async fn serve(&self, application: Arc<Echo>, access: Access) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let log: Arc<dyn Log> = Arc::new(self.clone());
-        tokio::spawn(serve(listener, Echo::new(), future::ready(log), access, Links::default()));
+        tokio::spawn(serve(listener, application, future::ready(log), access, Links::default()));
         address
     }
 

@@ -9,6 +9,8 @@ mod cluster;
 mod events;
 mod faults;
 mod held;
+mod issuer;
 mod throttling;
 mod tokens;
 mod unread;
+mod users;

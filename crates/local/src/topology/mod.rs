@@ -125,7 +125,7 @@ impl<'a> TopologyBuilder<'a> {
             args,
             dir,
             program,
-            security: Security::resolve(&args.security, &args.tokens, dir)?,
+            security: Security::resolve(args, dir)?,
             ports: Ports::from(args.port),
             runners: 0,
             processes: Vec::new(),
@@ -316,7 +316,6 @@ impl FromStr for Host {
 fn limits_from_environment(subcommand: &str) -> impl Iterator<Item = String> {
     let options: &[&str] = match subcommand {
         "worker" => &["memory-limit", "reply-memory", "call-time", "call-memory"],
-        "gateway" => &["allow-origins"],
         _ => &[],
     };
     options.iter().filter_map(|option| {

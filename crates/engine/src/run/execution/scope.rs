@@ -15,7 +15,7 @@ use crate::run::schedule::Scheduled;
 use crate::run::trace::TraceEntry;
 use crate::run::{Operation, Origin, Run, TouchedEntity};
 use crate::tuning::TUNING;
-use crate::{Entries, FieldId, IntegerField, Invocation, Json, Scope, Span, Stop, Stored};
+use crate::{Caller, Entries, FieldId, IntegerField, Invocation, Json, Scope, Span, Stop, Stored};
 
 impl Scope for Execution<'_, '_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
@@ -242,6 +242,11 @@ impl Scope for Execution<'_, '_> {
             self.fail(Stop::needs_time());
         }
         self.runner.stamp.time
+    }
+
+    fn caller(&mut self) -> Caller<'_> {
+        self.run.used_caller = true;
+        self.caller
     }
 
     fn random(&mut self) -> u64 {
