@@ -86,7 +86,7 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 
 ## What remains, in order
 
-1. **The owners widen only if their engines are busy.** [At 1,000,000 calls a second](where-the-time-goes.md), four machines kept everything while each sent 170 MB/s, and 5.7M calls were refused. Input that waits or is shed should widen them too, and keep them wide.
+1. [How many owners the load needs](how-many-owners.md) has its own entry.
 2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. Only the scrub has one so far.
 3. **A member that is cut off from the store** stayed for 22 s and more while handovers came every second, and no checkpoint completed. It is no longer made an heir, which has not been tried on real processes. The wait for its eviction still begins again whenever it enters or leaves the steps, and `detector/saves.rs` forgets a late part at each view number.
 4. **The pause.** Let shards stay with readers that stay, and let those keep their unconfirmed input. A late leader of the log should move too, since each handover reads the backlog from it.

@@ -32,7 +32,7 @@ pub use control::intent::Intent;
 pub use control::lease::{Lease, Purpose};
 pub use control::output::{Output, Seal};
 pub use control::placement::next_view;
-pub use control::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, InputRecord};
+pub use control::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, InputRecord, Pace};
 pub use control::restore::RestorePoint;
 pub use control::topics::{Loss, TopicChange, TopicLedger, TopicRecord, falls_short};
 pub use control::upgrade::{Upgrade, UpgradeRefusal};

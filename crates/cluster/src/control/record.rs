@@ -1,6 +1,7 @@
 //! The records of the control log. See [`encoding`](super::encoding) before changing one, or any type in one.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Application, Epoch, Plan, SchemaHistory, Stamp};
@@ -77,12 +78,36 @@ pub struct Cut {
     /// The types of a version that no checkpoint has recorded yet, in the first cut that binds it.
     #[serde(skip_serializing_if = "is_default")]
     pub schema: Option<Box<SchemaHistory>>,
+    #[serde(rename = "_41", skip_serializing_if = "is_default")]
+    pub pace: Pace,
     /// Set when the cut is read from the log. See [`Cut::hash`].
     #[serde(skip)]
     pub stored_hash: Option<u128>,
     /// It was read from a record of format 2, so one of the earliest builds ran its epoch.
     #[serde(skip)]
     pub is_legacy: bool,
+}
+
+/// How the epoch before a cut's own coped with its input. It steers only the choice of owners.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Pace {
+    #[serde(rename = "_0")]
+    pub took_micros: u32,
+    /// That of all engines together.
+    #[serde(rename = "_1")]
+    pub work_micros: u32,
+    #[serde(rename = "_2")]
+    pub steps: u8,
+    /// It left calls waiting or shed some, or a gateway's backlog keeps growing.
+    #[serde(rename = "_3", skip_serializing_if = "is_default")]
+    pub is_backlogged: bool,
+}
+
+impl Pace {
+    pub(crate) fn took(&self) -> Duration {
+        Duration::from_micros(self.took_micros.into())
+    }
 }
 
 /// How a cut names one record of its input.

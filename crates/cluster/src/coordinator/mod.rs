@@ -28,6 +28,7 @@
 
 mod balance;
 mod change;
+mod demand;
 mod detector;
 mod echoes;
 mod heartbeats;
@@ -202,10 +203,10 @@ impl Coordinator {
                 self.detector.view_changed(now, view);
                 self.owners.home_changed(now);
             }
-            ControlRecord::Handover(_) => {
+            ControlRecord::Handover(handover) => {
                 self.moves.handed_over(now);
                 self.views_since_cut += 1;
-                self.owners.handed_over(now);
+                self.owners.handed_over(now, handover);
             }
             ControlRecord::Cut(cut) => {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
@@ -214,6 +215,9 @@ impl Coordinator {
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.has_seen_live_cut |= is_live;
                 self.detector.cut(now, cut);
+                if is_live {
+                    self.owners.demand.cut(now, cut);
+                }
                 // A cut needs every member, so they are all alive, even if this coordinator cannot
                 // hear them.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Bootstrap);

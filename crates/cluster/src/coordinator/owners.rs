@@ -5,14 +5,15 @@
 //! each partition keeps a holder and the others can carry the load. A machine that has stopped is simply very late.
 //!
 //! Machines that are not late are left out too, since any owner may be the next to turn slow. For that the others
-//! must be able to carry twice the recent peak. The owners widen when they get busy, and every member owns its
-//! share again once nobody has been late for a while.
+//! must be able to carry twice the recent peak. The owners widen when [the load needs that](super::demand), and every
+//! member owns its share again once nobody has been late for a while.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochwright_engine::WorkerIndex;
 
+use super::demand::Demand;
 use super::detector::median;
 use super::echoes::{Echoes, Lateness};
 use super::heartbeats::ClusterHealth;
@@ -23,14 +24,15 @@ use crate::{Activity, ControlLog, ControlRecord, Handover, Member, View};
 /// One round trip is clearly longer than another if it exceeds this many times that, and `MARGIN` seconds more.
 const FACTOR: f32 = 2.0;
 const MARGIN: f32 = 0.000_5;
+/// More owners are worth a pause only if the largest share is this many times what it would be.
+const WORTHWHILE: f32 = 1.2;
 
 #[derive(Debug, Default)]
 pub(super) struct Owners {
     echoes: Echoes,
     /// When some member was last clearly later than the usual one, or the view changed.
     troubled: Duration,
-    /// The most that the owners have lately been busy, in workers, and when that was brought up to date.
-    peak: (f32, Duration),
+    pub(super) demand: Demand,
     /// Until then, its last proposal may be on its way, or the newest view has yet to earn its pause.
     quiet_until: Duration,
 }
@@ -39,10 +41,12 @@ impl Owners {
     /// Every member is an owner in a home view, and the late ones should not stay so for long.
     pub(super) fn home_changed(&mut self, now: Duration) {
         (self.troubled, self.quiet_until) = (now, now);
+        self.demand.owners_changed(now, false);
     }
 
-    pub(super) fn handed_over(&mut self, now: Duration) {
+    pub(super) fn handed_over(&mut self, now: Duration, handover: &Handover) {
         (self.troubled, self.quiet_until) = (now, now + TUNING.detection.pulse);
+        self.demand.owners_changed(now, handover.reason == Reason::Load.to_string());
     }
 
     pub(super) fn examine(
@@ -58,10 +62,9 @@ impl Owners {
             return None;
         }
         let lateness = self.echoes.examine(now, health)?;
-        let busy = log.last_cut()?.busy_permille as f32 / 1000.0;
-        let kept =
-            TUNING.detection.calm.div_duration_f32(TUNING.detection.calm + now - self.peak.1);
-        self.peak = (busy.max(self.peak.0 * kept), now);
+        let owners = health.members.iter().zip(&lateness).filter(|it| health.is_in_steps(it.0));
+        let latest = owners.map(|(_, it)| it.worst()).fold(0.0, f32::max);
+        self.demand.examine(now, largest_share(&newest.placement.owners), latest);
         let usual = median(lateness.iter().map(|it| Some(it.machine)))?;
         let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
         if is_anyone_late {
@@ -83,11 +86,9 @@ impl Owners {
             None if home.teams.is_empty() || (health.is_at_home() && !is_anyone_late) => {
                 return None;
             }
-            None => Choice::new(health, home, newest, &lateness).improvement(
-                busy,
-                self.peak.0,
-                usual,
-            )?,
+            None => {
+                Choice::new(health, home, newest, &lateness).improvement(&self.demand, usual)?
+            }
         };
         self.quiet_until = now + TUNING.views.proposal_timeout;
         let record = ControlRecord::Handover(Handover {
@@ -180,13 +181,10 @@ impl<'a> Choice<'a> {
         Self { members: &home.members, lateness, holders: holders.collect(), present }
     }
 
-    /// `busy` and `peak` are the work of all owners together, and `usual` is the median lateness.
-    fn improvement(&self, busy: f32, peak: f32, usual: f32) -> Option<(Vec<WorkerIndex>, Reason)> {
-        let best = self.best(peak, usual);
-        let limit = TUNING.placement.busy as f32;
-        if busy * self.largest_share(&self.present) > limit
-            && self.largest_share(&best) < self.largest_share(&self.present)
-        {
+    /// `usual` is the median lateness.
+    fn improvement(&self, demand: &Demand, usual: f32) -> Option<(Vec<WorkerIndex>, Reason)> {
+        let (best, share) = (self.best(demand, usual), largest_share(&self.present));
+        if demand.is_too_much(share) && WORTHWHILE * largest_share(&best) < share {
             return Some((best, Reason::Load));
         }
         let of = |owner: &WorkerIndex| self.lateness[usize::from(*owner)].worst();
@@ -199,7 +197,7 @@ impl<'a> Choice<'a> {
         (!late.is_empty()).then(|| (best, Reason::Lateness(names.collect())))
     }
 
-    fn best(&self, peak: f32, usual: f32) -> Vec<WorkerIndex> {
+    fn best(&self, demand: &Demand, usual: f32) -> Vec<WorkerIndex> {
         let all = Vec::from_iter(0..self.members.len());
         let machine = |at: &usize| self.members[*at].machine();
         let machines = all.chunk_by(|one, other| machine(one) == machine(other));
@@ -216,8 +214,8 @@ impl<'a> Choice<'a> {
         for (lateness, group) in groups {
             let mut without = is_in.clone();
             group.iter().for_each(|at| without[*at] = false);
-            let work = if is_clearly_later(lateness, usual) { peak } else { 2.0 * peak };
-            let fits = |it: &Vec<_>| work * self.largest_share(it) <= TUNING.placement.busy as f32;
+            let times = if is_clearly_later(lateness, usual) { 1.0 } else { 2.0 };
+            let fits = |it: &Vec<_>| demand.fits(times, largest_share(it));
             if let Some(owners) = self.deal(&without).filter(fits) {
                 (is_in, best) = (without, owners);
             }
@@ -240,10 +238,10 @@ impl<'a> Choice<'a> {
         });
         owners.collect()
     }
+}
 
-    fn largest_share(&self, owners: &[WorkerIndex]) -> f32 {
-        let mut counts = vec![0_u32; self.members.len()];
-        owners.iter().for_each(|it| counts[usize::from(*it)] += 1);
-        counts.into_iter().max().unwrap_or(0) as f32 / owners.len() as f32
-    }
+fn largest_share(owners: &[WorkerIndex]) -> f32 {
+    let mut counts = vec![0_u32; owners.iter().max().map_or(0, |it| usize::from(*it) + 1)];
+    owners.iter().for_each(|it| counts[usize::from(*it)] += 1);
+    counts.into_iter().max().unwrap_or(0) as f32 / owners.len() as f32
 }

@@ -108,6 +108,7 @@ impl Scheduler {
         for record in queue.iter() {
             let (backlog, until) = (record.batch.backlog(), record.read_at + horizon);
             usage.longest_wait = usage.longest_wait.max(Some(backlog.age));
+            usage.is_overloaded |= backlog.trend == Trend::Overloaded;
             if backlog.age.max(now - record.read_at) > hopeless_wait {
                 self.shedding_until = self.shedding_until.max(now + queue_wait);
             } else if backlog.trend == Trend::Overloaded {

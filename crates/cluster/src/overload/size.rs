@@ -191,7 +191,8 @@ impl EpochSizer {
     /// Completes this worker's part of the last epoch's usage.
     pub fn report(&self, usage: &mut Usage, work: Duration) {
         let expected = (self.rate as u64, self.wait());
-        (usage.work, usage.expected) = (work, self.has_experience.then_some(expected));
+        (usage.work, usage.total_work) = (work, work);
+        usage.expected = self.has_experience.then_some(expected);
     }
 
     /// How many calls all shards together may add to those in progress.

@@ -7,11 +7,14 @@ use epochwright_engine::{Cost, Function, FunctionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Client, Flow, Flows, Waiting};
+use crate::Pace;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// The busiest worker's time.
     pub work: Duration,
+    /// That of all workers together.
+    pub(super) total_work: Duration,
     /// The whole epoch's.
     pub(super) took: Duration,
     /// The calls that were deferred to it, and those that it deferred.
@@ -25,6 +28,8 @@ pub struct Usage {
     pub(super) backlogged_shards: u16,
     /// The calls that readers shed, and that gateways throttled.
     pub(super) refused: u64,
+    /// Some gateway's backlog keeps growing.
+    pub(super) is_overloaded: bool,
     /// The longest wait of a call that a gateway reported in the queued records, if there were any.
     pub(crate) longest_wait: Option<Duration>,
     /// The most flows with long queues at any one reader.
@@ -60,8 +65,24 @@ impl Usage {
         calls > 0
     }
 
+    /// What a cut tells the coordinators of it. An epoch without calls tells nothing.
+    pub(crate) fn pace(&self, steps: u32) -> Pace {
+        if self.started == 0 {
+            return Pace::default();
+        }
+        let micros = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
+        Pace {
+            took_micros: micros(self.took),
+            work_micros: micros(self.total_work),
+            steps: steps.try_into().unwrap_or(u8::MAX),
+            is_backlogged: self.queued + self.refused > 0 || self.is_overloaded,
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.work = self.work.max(other.work);
+        self.total_work += other.total_work;
+        self.is_overloaded |= other.is_overloaded;
         self.took = self.took.max(other.took);
         self.deferred = self.deferred.max(other.deferred);
         self.expected = self.expected.max(other.expected);

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use epochwright_cluster::Pace;
+
 use crate::rig::{Node, Rig};
 
 /// Twelve machines of two workers. Machines 0 to 2 are the first team.
@@ -144,6 +146,82 @@ fn the_owners_widen_as_soon_as_a_cut_shows_that_they_are_busy() {
     rig.busy_workers = 7.0;
     assert_eq!((rig.run(150), owning(&rig).len()), (1, 11));
     assert_eq!(rig.run(20_000), 0);
+}
+
+/// Narrows to four machines, whose eight workers the load then keeps this busy. The rig's epochs take 100 ms.
+fn narrow_under(busy: f32, is_backlogged: bool) -> Rig {
+    let mut rig = rig();
+    delay(&mut rig, 4, 4);
+    assert_eq!((rig.run(2000), owning(&rig).len()), (1, 4));
+    let work_micros = (8.0 * busy * 100_000.0) as u32;
+    rig.pace = Pace { took_micros: 100_000, work_micros, steps: 4, is_backlogged };
+    rig.busy_workers = 8.0 * busy;
+    rig
+}
+
+#[test]
+fn epochs_that_grow_with_the_load_widen_the_owners_to_the_prompt_machines_for_good() {
+    let mut rig = narrow_under(0.34, false);
+    assert_eq!((rig.run(600), owning(&rig).len()), (1, 8));
+    rig.pace.took_micros = 20_000;
+    // Nor do they narrow when the next machine turns late.
+    for team in [team_of(&rig, 0), team_of(&rig, 9)] {
+        let late = team.into_iter().find(|it| owning(&rig).contains(it)).unwrap();
+        assert_eq!(rig.run(15_000), 0);
+        delay(&mut rig, late, 4);
+        assert_eq!(rig.run(1000), 1);
+        assert!(owning(&rig).len() >= 8 && !owning(&rig).contains(&late), "{:?}", owning(&rig));
+    }
+    // Once the load has fallen, the next handover narrows them.
+    rig.busy_workers = 1.4;
+    assert_eq!(rig.run(3000), 0);
+    let late = team_of(&rig, 6).into_iter().find(|it| owning(&rig).contains(it)).unwrap();
+    delay(&mut rig, late, 4);
+    assert_eq!((rig.run(1000), owning(&rig).len()), (1, 4));
+}
+
+#[test]
+fn calls_that_pile_up_widen_the_owners_even_to_late_machines() {
+    for (is_backlogged, views) in [(false, 0), (true, 1)] {
+        let mut rig = narrow_under(0.34, is_backlogged);
+        let team = team_of(&rig, 4);
+        let standing_by = Vec::from_iter(team.into_iter().filter(|it| !owning(&rig).contains(it)));
+        let pace = std::mem::take(&mut rig.pace);
+        standing_by.iter().for_each(|it| delay(&mut rig, *it, 4));
+        assert_eq!(rig.run(2000), 0);
+        rig.pace = pace;
+        assert_eq!(rig.run(600), views);
+        assert_eq!(standing_by.iter().any(|it| owning(&rig).contains(it)), is_backlogged);
+    }
+}
+
+#[test]
+fn a_late_owner_is_replaced_and_the_owners_stay_few_although_epochs_are_long() {
+    let mut rig = narrow_under(0.3, false);
+    let pace = std::mem::take(&mut rig.pace);
+    let late = owning(&rig).into_iter().find(|it| !team_of(&rig, 4).contains(it)).unwrap();
+    // No teammate can take over yet.
+    rig.workers.iter_mut().for_each(|it| it.is_loading_standbys = true);
+    delay(&mut rig, late, 12);
+    rig.run(1000);
+    rig.pace = pace;
+    assert_eq!(rig.run(2000), 0);
+    rig.workers.iter_mut().for_each(|it| it.is_loading_standbys = false);
+    assert_eq!(rig.run(300), 1);
+    assert!(owning(&rig).len() == 4 && !owning(&rig).contains(&late), "{:?}", owning(&rig));
+}
+
+#[test]
+fn neither_a_backlog_of_idle_owners_nor_that_of_a_pause_widens_them() {
+    assert_eq!(narrow_under(0.05, true).run(5000), 0);
+    let mut rig = narrow_under(0.34, true);
+    let catching_up = rig.pace;
+    rig.pace = Pace { work_micros: 100_000, is_backlogged: false, ..catching_up };
+    rig.run(1000);
+    rig.is_log_read_only = true;
+    rig.run(800);
+    (rig.is_log_read_only, rig.pace) = (false, catching_up);
+    assert_eq!((rig.run(1000), rig.run(600)), (0, 1));
 }
 
 #[test]

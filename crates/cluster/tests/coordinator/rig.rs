@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
     Activity, Checkpoint, CheckpointPart, Condition, ControlLog, ControlRecord, Cut, EngineState,
-    Intent, Liveness, Load, Member, PartitionSet, Service, TUNING, Upgrade, View, Wait,
+    Intent, Liveness, Load, Member, Pace, PartitionSet, Service, TUNING, Upgrade, View, Wait,
 };
 use epochwright_engine::Secret;
 
@@ -114,6 +114,7 @@ pub(crate) struct Rig {
     pub(crate) held_bytes: u64,
     /// What the cuts say of the work of all owners together.
     pub(crate) busy_workers: f32,
+    pub(crate) pace: Pace,
     /// That of all evictions.
     pub(crate) evidence: Vec<String>,
 }
@@ -155,6 +156,7 @@ impl Rig {
             work: None,
             held_bytes: 0,
             busy_workers: 0.0,
+            pace: Pace::default(),
             evidence: Vec::new(),
         }
     }
@@ -519,6 +521,7 @@ impl Rig {
                 application: view.version(),
                 max_epochs: 1,
                 busy_permille: (self.busy_workers * 1000.0) as u32,
+                pace: self.pace,
                 checkpoint,
                 metadata: metadata.unwrap_or_default(),
                 ..Cut::default()
