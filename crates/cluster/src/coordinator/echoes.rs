@@ -3,7 +3,8 @@
 //! A ping is the same work everywhere, and nobody waits for it. So it measures owners and standbys alike, and a hot
 //! key does not make its owner look slow. A ping that has not been answered counts with its age.
 //!
-//! Both ends slow a round trip. So each machine that pings gives one figure, and the median of those counts.
+//! Both ends slow a round trip. So each machine that pings gives one figure, and the median of those counts. Machines that
+//! are far later than the usual one are not asked while others answer, or they would make a prompt one look late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,12 +39,17 @@ impl Echoes {
     ) -> Option<Vec<Lateness>> {
         let elapsed = now - std::mem::replace(&mut self.updated, now);
         let weight = elapsed.div_duration_f32(elapsed + TUNING.detection.pulse);
-        let round_trips = |member: &Member| {
-            health.reports_on(member).filter_map(|(prober, report)| {
-                Some((prober, report.round_trip?.max(report.silence).as_secs_f32()))
-            })
-        };
         let before = std::mem::take(&mut self.lateness);
+        let usual = median(before.values().map(|it| Some(it.machine))).unwrap_or(0.0);
+        let is_prompt =
+            |it: &Member| before.get(&it.incarnation).is_none_or(|it| it.machine <= 2.0 * usual);
+        let round_trips = |member: &Member| {
+            let all = health.reports_on(member).filter_map(|(prober, report)| {
+                Some((prober, report.round_trip?.max(report.silence).as_secs_f32()))
+            });
+            let (prompt, late): (Vec<_>, Vec<_>) = all.partition(|(prober, _)| is_prompt(prober));
+            if prompt.is_empty() { late } else { prompt }
+        };
         for machine in health.members.chunk_by(|one, other| one.machine() == other.machine()) {
             let mut by_prober = BTreeMap::<&str, (f32, f32)>::new();
             let all = machine.iter().flat_map(round_trips);
@@ -53,7 +59,7 @@ impl Echoes {
             }
             let together = median(by_prober.values().map(|(sum, count)| Some(sum / count)));
             for member in machine {
-                let own = median(round_trips(member).map(|(_, time)| Some(time)));
+                let own = median(round_trips(member).into_iter().map(|(_, time)| Some(time)));
                 let new = own.map(|own| Lateness { own, machine: together.unwrap_or(own) });
                 let old = before.get(&member.incarnation).copied();
                 let mixed = old.zip(new).map(|(old, new)| Lateness {
