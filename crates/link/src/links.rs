@@ -19,7 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::credentials::{Identity, NODE_NAME, PublicKey, provider, roots};
 use crate::handshakes::Handshakes;
 use crate::tuning::TUNING;
-use crate::{Credentials, Link, Reloaded, greeting, retransmission};
+use crate::{Attempt, Credentials, Link, Reloaded, greeting, names, retransmission};
 
 /// Dials other nodes and accepts their connections. The default is plain TCP.
 #[derive(Clone, Default)]
@@ -52,7 +52,12 @@ impl Links {
 
     /// Connects to a node, and waits for its greeting. The caller must apply a timeout.
     pub async fn dial(&self, address: &str) -> io::Result<Link> {
-        let socket = TcpStream::connect(address).await?;
+        let attempt = Attempt::to(format!("connect to {address}"));
+        attempt.end(self.connect(address).await)
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Link> {
+        let socket = TcpStream::connect(&*names::resolve_with_port(address).await?).await?;
         socket.set_nodelay(true)?;
         retransmission::hasten(&socket);
         let link = async {
@@ -142,8 +147,7 @@ fn node_name() -> ServerName<'static> {
     ServerName::try_from(NODE_NAME).expect("it is a DNS name")
 }
 
-/// Logs a failure of TLS or of the greeting, with a rate limit. Connections that merely broke are
-/// not logged.
+/// Logs a failure of TLS or of the greeting at once, with a rate limit.
 fn warn_of_refusal(other: &str, error: &io::Error) {
     static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
     let summary = match error.kind() {

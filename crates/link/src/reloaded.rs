@@ -13,7 +13,7 @@ pub struct Reloaded<T>(Arc<ArcSwap<T>>);
 impl<T: Send + Sync + 'static> Reloaded<T> {
     /// Fails if the first `load` does. If a later one fails, the last good value stays, since the
     /// files may be in the middle of being replaced.
-    pub(crate) fn watch(
+    pub fn watch(
         files: Vec<PathBuf>,
         load: impl Fn() -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<Self> {

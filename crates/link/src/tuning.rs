@@ -9,8 +9,12 @@ pub(crate) struct Tuning {
     /// files, and several for each worker of a large cluster.
     pub(crate) max_handshakes: usize,
     /// The least time between warnings about refused connections. Nodes redial many times a
-    /// second, and outsiders as often as they like.
+    /// second, and outsiders as often as they like. An outage is logged once it has lasted this long.
     pub(crate) warning_interval: Duration,
+    /// How often it is logged after that.
+    pub(crate) outage_reminder: Duration,
+    /// A sound name service answers in this time, and it is a small part of any dial's.
+    pub(crate) lookup_patience: Duration,
     /// How long to wait for a port. A large process that was killed can hold it for seconds.
     pub(crate) bind_timeout: Duration,
     /// Short, because the wait adds to a restart's downtime.
@@ -35,6 +39,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     handshake_timeout: Duration::from_secs(10),
     max_handshakes: 512,
     warning_interval: Duration::from_secs(10),
+    outage_reminder: Duration::from_secs(60),
+    lookup_patience: Duration::from_millis(50),
     bind_timeout: Duration::from_secs(15),
     bind_retry_pause: Duration::from_millis(10),
     reload_interval: Duration::from_millis(250),
