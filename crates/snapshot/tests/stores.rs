@@ -242,6 +242,42 @@ async fn a_put_names_the_hash_of_its_body() {
     assert!(head.contains("x-amz-content-sha256: ba7816bf8f01cfea414140de5dae2223"), "{head}");
 }
 
+#[tokio::test]
+async fn new_keys_in_the_file_are_used() {
+    let (address, heads, keys) = serve_bucket(|_| (200, "etag: 1", String::new()));
+    let store = connect(&address);
+    let new = "aws_access_key_id = new\naws_secret_access_key = b\naws_session_token = fresh";
+    std::fs::write(&keys, new).unwrap();
+    for _ in 0..600 {
+        store.put("a", Bytes::new()).await.unwrap();
+        let head = heads.recv().unwrap();
+        if head.contains("Credential=new/") {
+            return assert!(head.contains("x-amz-security-token: fresh"), "{head}");
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    panic!("the old keys are still in use");
+}
+
+#[tokio::test]
+async fn a_refusal_gives_its_reason_and_not_the_token_that_it_quotes() {
+    let body = "<Error><Code>ExpiredToken</Code><Message>Too old.</Message><Token-0>hush</Token-0></Error>";
+    let error = bucket_that_answers(400, body).0.put("a", Bytes::new()).await.unwrap_err();
+    let text = error.to_string();
+    assert!(text.contains("ExpiredToken Too old.") && !text.contains("hush"), "{text}");
+}
+
+#[tokio::test]
+async fn a_write_that_comes_too_soon_after_another_of_its_name_waits() {
+    let is_first = std::sync::atomic::AtomicBool::new(true);
+    let (address, heads, _keys) = serve_bucket(move |_| {
+        let is_refused = is_first.swap(false, std::sync::atomic::Ordering::Relaxed);
+        (if is_refused { 429 } else { 200 }, "etag: 1", String::new())
+    });
+    connect(&address).put("a", Bytes::new()).await.unwrap();
+    assert!(heads.try_iter().count() >= 2);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Ceph"]
 async fn ceph_conforms_also_with_a_dead_and_a_frozen_gateway() {

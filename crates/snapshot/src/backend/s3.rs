@@ -44,8 +44,7 @@ pub(super) async fn remove_old_versions(bucket: &Bucket) -> Result<usize, Error>
 /// One for each gateway.
 fn builders(bucket: &Bucket) -> Result<Vec<AmazonS3Builder>, String> {
     let builder = match &bucket.credentials {
-        Some(file) => s3_keys::read(file, &AmazonS3Builder::from_env())
-            .map_err(|reason| format!("{}: {reason}", file.display()))?,
+        Some(file) => s3_keys::follow(file).map_err(|error| format!("{error:#}"))?,
         None => AmazonS3Builder::from_env(),
     };
     // `Failover` handles retries and timeouts. The signature covers a PUT's body, so the service refuses
@@ -63,7 +62,11 @@ fn builders(bucket: &Bucket) -> Result<Vec<AmazonS3Builder>, String> {
         builder.with_allow_http(url.starts_with("http://"))
     };
     Ok(match &bucket.endpoints[..] {
-        [] => vec![builder],
+        [] => {
+            let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+            let url = keys.iter().find_map(|key| builder.get_config_value(key));
+            vec![url.as_ref().map_or_else(|| builder.clone(), at)]
+        }
         endpoints => endpoints.iter().map(at).collect(),
     })
 }

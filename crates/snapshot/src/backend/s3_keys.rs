@@ -1,12 +1,62 @@
-//! Reads a file in the format of AWS's `credentials`.
+//! Reads a file in the format of AWS's `credentials`, and reads its keys again whenever it changes.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use anyhow::anyhow;
+use async_trait::async_trait;
+use epochwright_link::Reloaded;
+use object_store::CredentialProvider;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use parking_lot::Mutex;
+
+/// The file's settings, with keys that follow it.
+pub(super) fn follow(file: &Path) -> anyhow::Result<AmazonS3Builder> {
+    // A worker opens its store several times, and one thread watches the file for all of those.
+    static FOLLOWED: Mutex<BTreeMap<PathBuf, Arc<Keys>>> = Mutex::new(BTreeMap::new());
+    let path = file.to_owned();
+    let load = move || {
+        let settings = read(&path, &AmazonS3Builder::from_env());
+        settings.map_err(|reason| anyhow!("{}: {reason}", path.display()))
+    };
+    let (settings, mut followed) = (load()?, FOLLOWED.lock());
+    if !followed.contains_key(file) {
+        let keys = Reloaded::watch(vec![file.into()], move || load().map(|it| keys_of(&it)))?;
+        followed.insert(file.into(), Arc::new(Keys(keys)));
+    }
+    Ok(settings.with_credentials(followed[file].clone()))
+}
+
+fn keys_of(settings: &AmazonS3Builder) -> AwsCredential {
+    let value = |key| settings.get_config_value(&key);
+    AwsCredential {
+        key_id: value(AmazonS3ConfigKey::AccessKeyId).unwrap_or_default(),
+        secret_key: value(AmazonS3ConfigKey::SecretAccessKey).unwrap_or_default(),
+        token: value(AmazonS3ConfigKey::Token),
+    }
+}
+
+struct Keys(Reloaded<AwsCredential>);
+
+#[async_trait]
+impl CredentialProvider for Keys {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        Ok(Arc::clone(&self.0.get()))
+    }
+}
+
+impl std::fmt::Debug for Keys {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Keys")
+    }
+}
 
 /// Reads the profile `default`, or the lines before any profile. Of the `environment` only the region
 /// counts, if the file names none. A session token or an endpoint there belongs to other keys.
-pub(super) fn read(file: &Path, environment: &AmazonS3Builder) -> Result<AmazonS3Builder, String> {
+fn read(file: &Path, environment: &AmazonS3Builder) -> Result<AmazonS3Builder, String> {
     let text = epochwright_disk::read_text(file).map_err(|error| error.to_string())?;
     let (mut builder, mut is_default) = (AmazonS3Builder::new(), true);
     for line in text.lines().map(|line| without_comment(line).trim()) {
