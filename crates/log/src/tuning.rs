@@ -50,8 +50,10 @@ pub(crate) struct EmbeddedTuning {
     pub(crate) segment_bytes: u64,
     /// How often unused topics are closed: every ten minutes, with the default retention.
     pub(crate) idle_checks_per_retention: u32,
-    /// A connection for publishing to a topic is closed after this long without use.
+    /// A connection for publishing is closed after this long without use.
     pub(crate) idle_publisher: Duration,
+    /// The most such connections of one client, for all topics. Each takes one of the server's files.
+    pub(crate) max_publishers: usize,
 }
 
 /// The embedded log's replicas. journal/replicated-log.md and journal/log-under-load.md have the measurements.
@@ -146,6 +148,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         segment_bytes: 32 << 20,
         idle_checks_per_retention: 144,
         idle_publisher: Duration::from_secs(300),
+        max_publishers: 8,
     },
     replica: ReplicaTuning {
         threads: 1,

@@ -174,17 +174,13 @@ impl Requests {
     ) -> Result<(), LogError> {
         match request {
             TopicRequest::Names => outgoing.answer(service.topics().await).await,
-            TopicRequest::Publish(topic) => {
-                let topic = Channel::topic(topic)?;
-                loop {
-                    let read: Offset = incoming.receive().await?;
-                    let records: Vec<_> = incoming.receive().await?;
-                    let count = records.len() as u64;
-                    let start =
-                        service.append_as(Rank::Events, &topic, records, read).await?.await?;
-                    outgoing.answer(Ok(start + count)).await?;
-                }
-            }
+            TopicRequest::Publish => loop {
+                let (topic, read): (String, Offset) = incoming.receive().await?;
+                let records: Vec<_> = incoming.receive().await?;
+                let (topic, count) = (Channel::topic(topic)?, records.len() as u64);
+                let start = service.append_as(Rank::Events, &topic, records, read).await?.await?;
+                outgoing.answer(Ok(start + count)).await?;
+            },
             TopicRequest::Read(topic, from) => {
                 send_records(service, Channel::topic(topic)?, from, Form::Whole, outgoing).await
             }

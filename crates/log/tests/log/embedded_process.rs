@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use crate::conformance::{numbered, read};
 use crate::free_address;
 use crate::replicas::freezable;
+use crate::topics::{message, publish, read_all};
 use crate::traffic::Traffic;
 
 fn start(listen: &str, dir: &Path) -> Child {
@@ -85,5 +86,25 @@ async fn a_full_disk_refuses_appends_until_space_is_freed() {
     let _server = start(&listen, dir.path());
     for record in read(&*log, Stream::Control, 0, 2).await {
         assert_eq!(record.bytes, numbered(record.offset));
+    }
+}
+
+#[tokio::test]
+async fn a_client_needs_few_connections_for_many_topics() {
+    let (dir, listen) = (tempdir().unwrap(), free_address());
+    let server = start(&listen, dir.path());
+    let log = connect(&LogAddress::Embedded(listen)).await.unwrap();
+    let topics = log.topics();
+    let publish_to =
+        async |number| publish(&*topics, &format!("t{number}"), &[message(number, 1)]).await;
+    futures::future::join_all((0..100).map(publish_to)).await;
+
+    let files = std::fs::read_dir(format!("/proc/{}/fd", pid(&server))).unwrap();
+    let targets = files.filter_map(|it| std::fs::read_link(it.ok()?.path()).ok());
+    let sockets = targets.filter(|it| it.to_string_lossy().starts_with("socket:")).count();
+    assert!(sockets < 30, "{sockets}");
+    for number in [0, 99] {
+        let events = read_all(&*topics, &format!("t{number}")).await;
+        assert!(events.values().flatten().all(|it| *it == number) && !events.is_empty());
     }
 }

@@ -1,6 +1,5 @@
 //! The embedded log's topics as its clients see them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -9,6 +8,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::{Replicas, TopicRequest};
@@ -22,13 +22,15 @@ use crate::{LogError, Message, Offset, Start, TopicRecords, Topics};
 pub(in crate::embedded) struct TopicClient {
     server: Remote,
     identity: Identity,
-    /// By topic, the connection on which it was last published to, and when.
-    idle: Mutex<BTreeMap<String, (Incoming, Outgoing, Instant)>>,
+    /// The connections for publishing that are free, and since when.
+    idle: Mutex<Vec<(Incoming, Outgoing, Instant)>>,
+    publishers: Semaphore,
 }
 
 impl TopicClient {
     pub(in crate::embedded) fn new(server: Remote, identity: Identity) -> Self {
-        Self { server, identity, idle: Mutex::default() }
+        let publishers = Semaphore::new(TUNING.embedded.max_publishers);
+        Self { server, identity, idle: Mutex::default(), publishers }
     }
 
     fn request(&self, request: TopicRequest) -> Request {
@@ -56,20 +58,25 @@ impl Topics for TopicClient {
         messages: &[Message],
         read: Offset,
     ) -> Result<Vec<Offset>, LogError> {
-        let idle = self.idle.lock().remove(topic).filter(|(incoming, ..)| !incoming.has_ended());
+        let _turn = self.publishers.acquire().await.map_err(LogError::unavailable)?;
+        let idle = {
+            let mut idle = self.idle.lock();
+            idle.retain(|(incoming, _, used)| {
+                !incoming.has_ended() && used.elapsed() < TUNING.embedded.idle_publisher
+            });
+            idle.pop()
+        };
         let exchange = async {
-            let request = self.request(TopicRequest::Publish(topic.into()));
+            let request = self.request(TopicRequest::Publish);
             let (mut incoming, mut outgoing) = match idle {
                 Some((incoming, outgoing, _)) => (incoming, outgoing),
                 None => wire::dial(&self.server, &request).await?.0,
             };
             let records = Vec::from_iter(messages.iter().map(|message| &message.value));
-            outgoing.send(&read).await?;
+            outgoing.send(&(topic, read)).await?;
             outgoing.send(&records).await?;
             let end = incoming.answer().await?;
-            let mut idle = self.idle.lock();
-            idle.retain(|_, (.., used)| used.elapsed() < TUNING.embedded.idle_publisher);
-            idle.insert(topic.into(), (incoming, outgoing, Instant::now()));
+            self.idle.lock().push((incoming, outgoing, Instant::now()));
             Ok(vec![end])
         };
         timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?

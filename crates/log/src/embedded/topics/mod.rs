@@ -28,9 +28,9 @@ pub(super) enum Replicas {
 pub(super) enum TopicRequest {
     /// Answered with a list of strings.
     Names,
-    /// Any number of lists of records follow, each after how far its sender has read the control log.
+    /// Any number of lists of records follow, each after its topic and how far its sender has read the control log.
     /// Each is answered with the offset after it.
-    Publish(String),
+    Publish,
     /// Answered with batches of frames, for ever.
     Read(String, Offset),
     /// Answered with its bounds, if it exists.
