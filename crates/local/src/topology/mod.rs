@@ -187,7 +187,10 @@ impl<'a> TopologyBuilder<'a> {
         let store_limit = storage.store_mib.map(|mib| format!("--store-limit={mib}"));
         words.extend(store_limit.as_deref());
         let reserve = self.memory_reserve();
-        words.push(&reserve);
+        // One share is for all the other nodes.
+        let workers = u32::from(self.args.workers.max).max(u32::from(index) + 1);
+        let shares = format!("--cgroup-shares={}", workers + 1);
+        words.extend([reserve.as_str(), &shares]);
         let url = self.security.url(&metrics);
         let worker = self.add(&name, Role::Worker, &words, Some("--data-dir"));
         worker.metrics = Some(format!("{url}/metrics"));

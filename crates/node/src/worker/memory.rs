@@ -1,6 +1,7 @@
 //! Watches the process's memory. As it nears its limit, the worker first drops large values, and
 //! then the cluster refuses new calls, so that the kernel does not kill the worker.
 
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
@@ -24,6 +25,9 @@ pub(super) struct MemoryArgs {
     /// either, new calls get `retry`. At least 256 [default: the cgroup's limit, or the machine's]
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT")]
     memory_limit: Option<u32>,
+    /// Without --memory-limit, take only one of this many equal shares of the cgroup's limit
+    #[arg(long, value_name = "N", default_value_t = NonZeroU64::MIN)]
+    cgroup_shares: NonZeroU64,
     /// Memory for recent replies, up to a sixteenth of the limit. Older ones are fetched from the
     /// store when asked for
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_REPLY_MEMORY", default_value_t = 128)]
@@ -68,7 +72,8 @@ impl MemoryArgs {
     pub(super) fn limit(&self) -> Option<u64> {
         let given = self.memory_limit.map(|mib| u64::from(mib) << 20);
         given.or_else(|| {
-            cgroup_limit().into_iter().chain(read_proc_bytes("/proc/meminfo", "MemTotal:")).min()
+            let share = cgroup_limit().map(|limit| share_of(limit, self.cgroup_shares));
+            share.into_iter().chain(read_proc_bytes("/proc/meminfo", "MemTotal:")).min()
         })
     }
 }
@@ -199,6 +204,11 @@ fn read_proc_bytes(file: &str, label: &str) -> Option<u64> {
     Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
+/// Workers that are too many for their cgroup still start, since they may never need their memory.
+fn share_of(limit: u64, shares: NonZeroU64) -> u64 {
+    (limit / shares).max(TUNING.memory.min_full_bytes).min(limit)
+}
+
 /// The lowest limit of this process's cgroup and those above it, in either version of cgroups.
 fn cgroup_limit() -> Option<u64> {
     let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
@@ -217,6 +227,15 @@ fn cgroup_limit() -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn workers_that_share_a_cgroup_fit_in_it_if_they_can() {
+        let share = |mib: u64, shares| share_of(mib << 20, NonZeroU64::new(shares).unwrap()) >> 20;
+        assert_eq!(
+            [share(2048, 1), share(2048, 5), share(2048, 50), share(99, 2)],
+            [2048, 409, 256, 99]
+        );
+    }
 
     #[test]
     fn calls_are_refused_well_before_loads_are_given_up_at_any_limit() {
