@@ -60,6 +60,7 @@ mod traces;
 mod tuning;
 mod validate;
 
+use std::future::pending;
 use std::sync::Arc;
 
 use epochwright_cluster::version_hash;
@@ -95,14 +96,15 @@ pub async fn serve(
     access: Access,
     workers: Links,
 ) {
-    let threads = (vec![Handle::current()], Handle::current());
-    serve_on(threads, listener, application, log, None, access, workers).await;
+    let (threads, port) = ((vec![Handle::current()], Handle::current()), (listener, pending()));
+    serve_on(threads, port, application, log, None, access, workers).await;
 }
 
 /// Like [`serve`], with client connections spread over `threads`, and a separate thread for reads.
+/// After `stop`, it answers the requests that it has and returns.
 async fn serve_on(
     (threads, read_thread): (Vec<Handle>, Handle),
-    listener: TcpListener,
+    (listener, stop): (TcpListener, impl Future<Output = ()> + Send + 'static),
     application: Arc<dyn Application>,
     log: impl Future<Output = Arc<dyn Log>>,
     store: Option<StoreAddress>,
@@ -150,7 +152,12 @@ async fn serve_on(
         };
         (thread, Arc::new(frontend))
     }));
-    tasks.spawn(async move { http::accept(listener, &frontends).await });
+    let (drained, mut is_drained) = tokio::sync::oneshot::channel();
+    tasks.spawn(async move {
+        http::accept(listener, &frontends, stop).await;
+        _ = drained.send(());
+        pending().await
+    });
     let reader = reads::Reads {
         application: application.clone(),
         metrics: metrics.clone(),
@@ -159,7 +166,10 @@ async fn serve_on(
         held: Held::new(backpressure.held_bytes.clone()),
     };
     tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
-    let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
+    let log = tokio::select! {
+        log = dispatch::refuse_until(log, &mut submissions, &metrics) => log,
+        _ = &mut is_drained => return,
+    };
     events.log.get_or_init(|| log.clone());
     browser.log.get_or_init(|| log.clone());
 
@@ -177,7 +187,10 @@ async fn serve_on(
     );
 
     // No task ends normally. If one panics, the gateway must stop instead of looking healthy.
-    if let Some(Err(failure)) = tasks.join_next().await {
-        std::panic::resume_unwind(failure.into_panic());
+    tokio::select! {
+        ended = tasks.join_next() => if let Some(Err(failure)) = ended {
+            std::panic::resume_unwind(failure.into_panic());
+        },
+        Ok(()) = is_drained => {}
     }
 }

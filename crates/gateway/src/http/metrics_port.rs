@@ -41,7 +41,7 @@ impl MetricsPort {
 
     /// Serves until it is dropped.
     pub async fn serve(self, listener: TcpListener) {
-        accept(listener, &[(Handle::current(), Arc::new(self))]).await;
+        accept(listener, &[(Handle::current(), Arc::new(self))], std::future::pending()).await;
     }
 }
 

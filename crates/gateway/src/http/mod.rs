@@ -22,6 +22,7 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -29,8 +30,9 @@ use bytes::Bytes;
 use epochwright_cluster::ControlLog;
 use futures::stream::FuturesUnordered;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::service_fn;
-use hyper::{Method, Request};
+use hyper::{Method, Request, Version};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use nix::sys::resource::{Resource, getrlimit};
@@ -114,11 +116,17 @@ struct Port {
     /// The memory of the open requests on all other connections.
     request_bytes: Shares,
     strangers: Strangers,
+    /// The port is closed, and each connection is to end once its requests are answered.
+    is_draining: AtomicBool,
 }
 
-/// Accepts connections and assigns them to the threads in turn.
-pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Handler>)]) {
-    accept_at_most(max_connections(), listener, threads).await;
+/// Accepts connections and assigns them to the threads in turn. After `stop`, it returns once they have ended.
+pub(crate) async fn accept(
+    listener: TcpListener,
+    threads: &[(Handle, Arc<impl Handler>)],
+    stop: impl Future<Output = ()>,
+) {
+    accept_at_most(max_connections(), listener, threads, stop).await;
 }
 
 /// On a full port, each further connection takes the place of the oldest stranger, or waits for one.
@@ -126,13 +134,16 @@ async fn accept_at_most(
     most: usize,
     listener: TcpListener,
     threads: &[(Handle, Arc<impl Handler>)],
+    stop: impl Future<Output = ()>,
 ) {
     let (mut connections, mut turn, port) = (JoinSet::new(), 0, Arc::new(Port::default()));
-    loop {
+    let mut stop = pin!(stop);
+    'open: loop {
         let accepted = tokio::select! {
             biased;
             Some(_) = connections.join_next() => continue,
             accepted = listener.accept() => accepted.and_then(|(socket, _)| socket.into_std()),
+            () = &mut stop => break,
         };
         let socket = match accepted {
             Ok(socket) => socket,
@@ -144,7 +155,10 @@ async fn accept_at_most(
         };
         while connections.len() >= most {
             let wait = port.strangers.dismiss_oldest(most);
-            let _ = timeout(wait, connections.join_next()).await;
+            tokio::select! {
+                _ = timeout(wait, connections.join_next()) => {}
+                () = &mut stop => break 'open,
+            }
         }
         turn = (turn + 1) % threads.len();
         let (thread, frontend) = &threads[turn];
@@ -159,10 +173,17 @@ async fn accept_at_most(
         };
         connections.spawn_on(until_dismissed, thread);
     }
+    drop(listener);
+    port.is_draining.store(true, Relaxed);
+    let limit = 2 * TUNING.http.delivery_check_interval + TUNING.replies.deadline;
+    let _ = timeout(limit, async { while connections.join_next().await.is_some() {} }).await;
 }
 
 /// Serves one connection. It is closed once a response is overdue, or once no request has begun and no
 /// stream has moved for a long time, which covers headers that never finish.
+///
+/// Closing a busy connection of HTTP/1 between two requests would lose the second. So in a drain it first gets
+/// time to learn of that from a response.
 async fn serve_connection(
     socket: std::net::TcpStream,
     frontend: Arc<impl Handler>,
@@ -202,6 +223,7 @@ async fn serve_connection(
             streams.close();
         }
         let (frontend, deliveries) = (frontend.clone(), deliveries.clone());
+        let http1_port = (request.version() < Version::HTTP_2).then(|| port.clone());
         async move {
             let Some(open) = open else { return Err("too many requests are open") };
             let identity = match known {
@@ -219,6 +241,9 @@ async fn serve_connection(
             if frontend.access().has_origins() {
                 cors::share(&mut response, origin);
             }
+            if http1_port.is_some_and(|it| it.is_draining.load(Relaxed)) {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             Ok(deliveries.follow(response, open))
         }
     });
@@ -235,8 +260,9 @@ async fn serve_connection(
             && streams.run(&mut running, context);
         if goes_on { Poll::Pending } else { Poll::Ready(()) }
     };
-    let mut idle = Duration::ZERO;
-    while idle < TUNING.http.idle_timeout {
+    let (mut idle, mut is_leaving) = (Duration::ZERO, false);
+    while idle < TUNING.http.idle_timeout && !is_leaving {
+        is_leaving = port.is_draining.load(Relaxed);
         let serving = poll_fn(|context| serve(connection.as_mut(), context));
         if timeout(TUNING.http.delivery_check_interval, serving).await.is_ok() {
             return;
@@ -247,6 +273,8 @@ async fn serve_connection(
         idle += TUNING.http.delivery_check_interval;
         if deliveries.take_activity() {
             idle = Duration::ZERO;
+        } else {
+            is_leaving = port.is_draining.load(Relaxed);
         }
     }
     connection.as_mut().graceful_shutdown();

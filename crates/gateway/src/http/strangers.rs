@@ -233,7 +233,9 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let threads = [(Handle::current(), Arc::new(access))];
-        tokio::spawn(async move { accept_at_most(most, listener, &threads).await });
+        tokio::spawn(async move {
+            accept_at_most(most, listener, &threads, std::future::pending()).await
+        });
         address
     }
 

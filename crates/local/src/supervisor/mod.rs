@@ -228,8 +228,11 @@ impl Drop for Supervisor {
     fn drop(&mut self) {
         let all = processes::writers(&self.logs);
         // Kill the workers, because on SIGTERM they would wait for others to take their partitions.
+        // The gateways would then wait for replies.
         self.kill_successors();
-        for node in self.nodes.iter_mut().filter(|node| node.process.role == Role::Worker) {
+        let would_wait =
+            |node: &&mut Node| matches!(node.process.role, Role::Worker | Role::Gateway);
+        for node in self.nodes.iter_mut().filter(would_wait) {
             node.signal(Signal::SIGKILL);
         }
         if let Err(error) = processes::terminate(&self.logs, all, TUNING.supervisor.stop_grace) {

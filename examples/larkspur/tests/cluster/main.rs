@@ -5,6 +5,7 @@ mod calls;
 mod chaos;
 mod client;
 mod clients;
+mod edges;
 mod export;
 mod holds;
 mod import;

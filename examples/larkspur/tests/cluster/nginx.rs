@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use epochwright::client::{Client, Entities, Error};
 use epochwright_infra::{Lease, tools};
+use epochwright_local::http_client;
 use larkspur::Wallet;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::client::eventually;
+use crate::client::{self, eventually};
 use crate::start;
 
 struct Nginx {
@@ -88,4 +89,20 @@ fn the_rust_client_works_through_nginx_while_a_gateway_dies() -> Result<(), Erro
         }
         Ok(())
     })
+}
+
+#[test]
+fn nginx_always_has_a_gateway_while_they_restart_in_turn() {
+    let (dir, mut cluster) = start(&["--gateways", "2", "--no-restart"]);
+    let nginx = Nginx::start(dir.path(), &cluster.manifest().gateways);
+    let http = http_client(Duration::from_secs(60));
+    for number in 0..2 {
+        let name = format!("gateway-{number}");
+        cluster.kill(&name).unwrap();
+        for _ in 0..4 {
+            assert_eq!(http.get(format!("{}/healthz", nginx.url)).send().unwrap().status(), 200);
+        }
+        cluster.revive(&name).unwrap();
+        client::Client::of(&cluster, number).get("/healthz");
+    }
 }
