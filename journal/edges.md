@@ -1,0 +1,66 @@
+# Faults at the edges
+
+Our fault tests kill, freeze and cut off our own nodes. A search through other systems' public reports found ten faults of b852ea0f that need only an ordinary event outside: a slow name server, a renewed key, a planned restart.
+Each was reproduced with mocks and a control. The figures are from those runs, on a debug build.
+
+## Names
+
+With the first of two name servers silent, each lookup took 5 s. Every dial resolved its address again within its own second, so a failover stopped commits until the name server was back.
+
+| option | |
+|---|---|
+| A resolver of our own, such as `hickory` | Not built. It would not follow `nsswitch.conf`, and a cache that honours short lifetimes fails in the same way. |
+| Use the last address at once, and refresh it behind the dial | Not built. A pod that returns under its old name would first be dialled at its old address, and a refusal there counts as its death. |
+| **Look up for each dial, and use the last address if that takes over 50 ms or fails** | Chosen. The lookup outlives the dial, so a name that was never known is found by a later one. |
+
+The longest pause after killing a worker is now 0.1 s. The store's client shares the resolver, since its own limit for connecting is 5 s too.
+
+## Causes
+
+With wrong keys, a cluster never started and no log said why: the probe dropped its error. So did heartbeats, for a wrong address of a coordinator.
+Instead of mending each caller, the two places that all of them pass now report: `Links::dial` and the store's HTTP client. They log a failure once it has lasted 10 s, since refusals are normal while nodes start.
+
+S3's answer to an expired token quotes that token, and our errors used to carry the whole answer. They now keep only its code and message.
+An endpoint with plain HTTP from `AWS_ENDPOINT_URL` was refused by the library before any request, which nobody saw either. It now works as one in the address does.
+
+## Keys
+
+The file that `credentials=` names is watched as certificates are. Only its keys and token change while a node runs.
+
+## A gateway's planned stop
+
+hyper's graceful shutdown closes an idle connection of HTTP/1 at once, and a busy client's is idle between any two requests. So responses first say `Connection: close` for a second, and only then are the remaining connections shut down.
+Of 14,876 calls on 32 connections, none lost its connection.
+
+Connections learn of the stop at the check that they make each second anyway. A shared token to wait on would be locked at every poll of every connection.
+An endless stream is cut at the end, 7 s after the signal at most, and its client goes on elsewhere. `up` kills its gateways when it stops, since their workers are gone.
+
+nginx by default leaves out a server for 10 s after one failure, so restarting both in turn stopped all calls. Our file now has `max_fails=0`.
+
+## Topics
+
+Each worker kept a connection for each topic: 1,200 for six workers and 200 topics, against a usual limit of 1,024 files. A message now names its topic, and a worker has at most eight such connections.
+One connection with pipelining would be fewer still, but a topic whose file is slow to open would hold up all others.
+
+## One write a second for each name
+
+Workers test the store by writing the same object, on purpose, so that its name cannot explain a difference. A store with Google's limit refused the second with 429, and its worker was evicted.
+A write that gets 429 now waits a second and goes again, twice at most. A survey of many names still fails on such a store, which errs on the side of evicting nobody.
+
+## A container's memory
+
+Each worker of `up` took the whole container's limit for its own. They now take equal shares of it, with one more for the other nodes.
+`up` passes the number of shares and not a limit, so that an operator's own `--memory-limit` or variable still decides. Without a cgroup's limit nothing has changed.
+
+## An idle cluster's bill: open
+
+32 idle workers make 71 requests a second, which cost $99 a month at S3's prices. The aim is $20 for 96.
+
+| | a month, for 32 workers |
+|---|--:|
+| two probes a second from each worker | $66 |
+| a checkpoint and its mirror every 30 s | $30 |
+| listings | $3 |
+
+Probing rarely while idle is not enough. The first worker to find an outage would have all others as witnesses that the store is well, and would be evicted. A resting worker must be no witness.
+Idle checkpoints would have to come every five minutes, which also changes the alert on their age and the limit of 500 epochs between them.
