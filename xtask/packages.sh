@@ -3,6 +3,7 @@
 set -euxo pipefail
 clone=$PWD home=$1 port=$2
 export CARGO_INCREMENTAL=0 EPOCHWRIGHT_GATEWAYS=http://127.0.0.1:$port
+export CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_PROFILE_DEV_DEBUG=false
 unset OPENSSL_NO_VENDOR
 trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 

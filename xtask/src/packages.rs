@@ -1,7 +1,7 @@
 //! Makes what a release would publish, and uses each package in an empty folder, as a user would.
 //! Also installs all three from a git URL.
 //!
-//! The steps are in `xtask/packages.sh`. They use the `dev` profile, which builds soonest.
+//! The steps are in `xtask/packages.sh`. They build without optimization, which is soonest.
 
 use std::process::Command;
 

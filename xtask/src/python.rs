@@ -18,13 +18,13 @@ pub(crate) fn tool(name: &str) -> anyhow::Result<PathBuf> {
     Ok(std::path::absolute(".venv/bin")?.join(name))
 }
 
-fn installation() -> anyhow::Result<Job> {
+pub(crate) fn installation() -> anyhow::Result<Job> {
     if !tool("pip")?.exists() {
         run(Command::new("python3").args(["-m", "venv", ".venv"]))
             .context("the Python package needs Python 3.11 or later, with its `venv` module")?;
     }
-    let mut job = Job::new(INSTALL, Pool::Cargo, tool("pip")?).with("install --quiet .[dev]");
-    // Use the same profile as the Rust tests, so that most of their build is reused.
+    let mut job = Job::new(INSTALL, Pool::Apart, tool("pip")?).with("install --quiet .[dev]");
+    job.command.env("CARGO_TARGET_DIR", crate::target_dir()?.join("apart/python"));
     let profile = "build-args=--profile=dev --locked";
     job.command.args(["--config-settings", profile]).current_dir("python");
     Ok(job)

@@ -80,7 +80,7 @@ impl Suite {
             job.command.env("CARGO_TARGET_DIR", target.join("apart").join(name));
             job
         };
-        Ok(all.into_iter().map(in_own_folder).collect())
+        Ok(all.into_iter().map(in_own_folder).chain([python::installation()?]).collect())
     }
 
     /// Builds and installs what the jobs share, and returns them.

@@ -33,6 +33,7 @@ pub(crate) fn follow() -> anyhow::Result<()> {
         .env("SAID", home.path().join("said"))
         .env("PATH", format!("{}/.venv/bin:{}", clone.display(), std::env::var("PATH")?))
         .env("EPOCHWRIGHT_GATEWAYS", format!("http://127.0.0.1:{}", ports.first))
+        .env("CARGO_PROFILE_DEV_DEBUG", "false")
         .env("CARGO_TARGET_DIR", crate::target_dir()?))
 }
 

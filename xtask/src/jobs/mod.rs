@@ -95,27 +95,35 @@ pub(crate) fn run(jobs: Vec<Job>) -> anyhow::Result<()> {
     run_beside(Vec::new(), || Ok(jobs))
 }
 
-/// Runs `first` beside `prepare`, and beside the jobs that it returns. Those two lists share no pool.
+/// Runs `first` beside `prepare`, and beside the jobs that it returns. Those may wait for one of `first`, and
+/// one that is in both lists runs once.
 pub(crate) fn run_beside(
     first: Vec<Job>,
     prepare: impl FnOnce() -> anyhow::Result<Vec<Job>>,
 ) -> anyhow::Result<()> {
-    let began = Instant::now();
-    let first = std::thread::spawn(move || schedule(first, began));
-    let others = prepare().map(|jobs| {
-        let (last, others) = jobs.into_iter().partition(|job| job.pool == Pool::Last);
-        (schedule(others, began), last)
-    });
-    let mut outcomes = first.join().expect("scheduling does not panic");
-    let (others, last) = others?;
-    outcomes.extend(others);
-    outcomes.extend(schedule(last, began));
-    report::conclude(outcomes)
+    let (began, (sender, events)) = (Instant::now(), mpsc::channel());
+    let names = Vec::from_iter(first.iter().map(|job| job.name.clone()));
+    let later = sender.clone();
+    let scheduling = std::thread::spawn(move || schedule(first, (sender, events), began));
+    let (jobs, prepared) = prepare().map_or_else(|it| (Vec::new(), Err(it)), |it| (it, Ok(())));
+    _ = later
+        .send(Event::Prepared(jobs.into_iter().filter(|it| !names.contains(&it.name)).collect()));
+    let outcomes = scheduling.join().expect("scheduling does not panic");
+    prepared.and_then(|()| report::conclude(outcomes))
 }
 
-fn schedule(mut waiting: Vec<Job>, began: Instant) -> Vec<Outcome> {
-    let (sender, endings) = mpsc::channel();
+enum Event {
+    Prepared(Vec<Job>),
+    Ended(Pool, usize, Outcome),
+}
+
+fn schedule(
+    mut waiting: Vec<Job>,
+    (sender, events): (mpsc::Sender<Event>, mpsc::Receiver<Event>),
+    began: Instant,
+) -> Vec<Outcome> {
     let (mut ended, mut taken) = (Vec::<Outcome>::new(), [0; Pool::COUNT]);
+    let mut last: Option<Vec<Job>> = None;
     loop {
         // A job that does not fit closes its pool, or smaller ones would pass it for ever.
         let mut is_closed = [false; Pool::COUNT];
@@ -138,15 +146,26 @@ fn schedule(mut waiting: Vec<Job>, began: Instant) -> Vec<Outcome> {
                 });
                 let time = began.elapsed() - start;
                 let outcome = Outcome { name: job.name, start, time, cpu, failure };
-                let _ = sender.send((job.pool, job.slots, outcome));
+                let _ = sender.send(Event::Ended(job.pool, job.slots, outcome));
             });
         }
-        if taken == [0; Pool::COUNT] {
-            break;
+        if let Some(last) = last.as_mut().filter(|_| taken == [0; Pool::COUNT]) {
+            if last.is_empty() {
+                break;
+            }
+            waiting.append(last);
+            continue;
         }
-        let (pool, slots, outcome) = endings.recv().expect("we hold a sender");
-        taken[pool as usize] -= slots;
-        ended.push(outcome);
+        match events.recv().expect("we hold a sender") {
+            Event::Prepared(mut jobs) => {
+                last = Some(jobs.extract_if(.., |job| job.pool == Pool::Last).collect());
+                waiting.extend(jobs);
+            }
+            Event::Ended(pool, slots, outcome) => {
+                taken[pool as usize] -= slots;
+                ended.push(outcome);
+            }
+        }
     }
     ended.extend(waiting.into_iter().map(|job| Outcome {
         name: job.name,
@@ -181,6 +200,24 @@ mod tests {
         let details = "these jobs failed:\norphan: never ran\nmeant to fail: exit status: 7\n\n";
         assert_eq!(failures, format!("{details}In short, these failed:\norphan\nmeant to fail"));
         assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "1\n2\n3\n4\n");
+    }
+
+    #[test]
+    fn a_prepared_job_can_wait_for_an_earlier_one_which_runs_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let job = |name: &str, pool, pause: f32| {
+            let mut job = Job::new(name, pool, "sh");
+            job.command
+                .args(["-c", &format!("sleep {pause}; echo {name} >> order")])
+                .current_dir(&dir);
+            job
+        };
+        let build = || job("build", Pool::Apart, 0.2);
+        run_beside(vec![build()], || {
+            Ok(vec![build(), job("test", Pool::Timed, 0.0).after("build")])
+        })
+        .unwrap();
+        assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "build\ntest\n");
     }
 
     /// A machine that cannot spare any runs the two one after the other.
