@@ -158,3 +158,8 @@ Someone who wrote none of them read the changed Rust tests of the simulator, the
 - The test of saves ahead has twice the seeds, and wants twice the count.
 - The expected failures of W134 and B39 no longer rest on one seed's timing. B39's now slows its epochs on purpose, so it shows less about the usual settings.
 - The tests that moved from Kafka have their limits and faults, and two are stricter.
+
+### Less compiling
+
+Of 23,000 s of CPU time in the jobs, `packages` took 4,200 and the tutorial 1,700, nearly all to compile. `packages` only starts each program and makes a few calls, so it now builds without optimization, and neither builds line tables.
+The Python package shared little with the tests' build, since its features differ. It now builds beside that, in a folder of its own.
