@@ -56,7 +56,7 @@ merely busy. With four test clusters running at once, pauses were 1.4 to 4.5 s. 
 
 ## Load
 
-`crates/log/examples/latency.rs` sends 25 MB/s of input, and 300 control records a second to 12
+`crates/log/examples/latency.rs` then sent 25 MB/s of input, and 300 control records a second to 12
 readers. On 8 shards, append to read was 21 / 48 ms (p50 / p99) at best, and 150 / 354 ms for the
 same command a minute later. So this has to be repeated on a quiet machine. Two things did repeat:
 

@@ -66,7 +66,7 @@ In a cold build of the tests on a busy machine, OpenSSL's build script took 125 
 
 `Log` lost `takes_attachments`, `has_one_queue`, `expect_appends`, `read_slowly`, `probe` and the first wait of `roll`. `Topics` lost `confirmed_bounds`, `peek`, `set_time` and the messages' keys. 25 tuning values went.
 
-A hub still relays control records to its spokes, which then ask to read "slowly". Only Kafka could do that. Our log sends each record to every reader at once, so the relay saves it nothing. It should learn to, or the relay should go.
+A hub still relays control records to its spokes, which then ask to read "slowly". Only Kafka could do that. Our log sends each record to every reader at once, so the relay saves it nothing. It [has since learned to](a-cut-through-the-log.md).
 
 ## The tests
 
