@@ -23,12 +23,19 @@ VALUES: dict[str, Any] = {
     "workers": {"replicas": 3},
     "monitoring": {"prometheus": True, "grafana": True},
 }
+PUBLIC = {
+    "oidcIssuer": "https://login.example.com",
+    "oidcAudience": "shop",
+    "allowOrigins": ["https://a.example.com", "https://b.example.com"],
+    "trustedProxies": ["10.0.0.0/8"],
+}
 
 
 @pytest.mark.parametrize(
     "changes",
     [
         {},
+        {"public-gateways": PUBLIC},
         {"backups": {"to": "s3://backups"}},
         {"log": "embedded://a:7600", "ipv6": True, "runners": {"replicas": 0}},
         {"insecure": True, "secrets": {}, "environment": {"EPOCHWRIGHT_CALL_MEMORY": 512}},
@@ -70,6 +77,29 @@ def test_every_role_is_spread_and_the_replicas_can_be_held_to_their_zones() -> N
 
     assert rules("Deployment", "worker") == rules("Deployment", "gateway") == ["ScheduleAnyway"]
     assert rules("StatefulSet", "log") == ["ScheduleAnyway", "DoNotSchedule"]
+
+
+def test_only_the_public_gateways_take_end_users() -> None:
+    manifests = render("sales", VALUES | {"public-gateways": PUBLIC})
+
+    def args(role: str) -> Any:
+        [container] = find(manifests, "Deployment", role)["spec"]["template"]["spec"]["containers"]
+        return container["args"]
+
+    assert "oidc" not in str(args("gateway")) and "--store" not in str(args("public-gateway"))
+    assert [it for it in args("public-gateway") if it not in args("gateway")] == [
+        "--oidc-issuer=https://login.example.com",
+        "--oidc-audience=shop",
+        "--oidc-roles-claim=roles",
+        "--user-rate=200",
+        "--user-watches=500",
+        "--allow-origins=https://a.example.com",
+        "--allow-origins=https://b.example.com",
+        "--trusted-proxies=10.0.0.0/8",
+    ]
+    assert "public-gateway" not in render("sales", VALUES)
+    with pytest.raises(subprocess.CalledProcessError):
+        render("sales", VALUES | {"public-gateways": PUBLIC | {"oidcAudience": ""}})
 
 
 def test_a_release_without_credentials_is_refused() -> None:

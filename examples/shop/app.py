@@ -4,6 +4,9 @@ from datetime import datetime, timedelta
 from typing import Annotated, Literal
 
 from epochwright import (
+    ANYONE,
+    OWNER,
+    SIGNED_IN,
     Abort,
     Entity,
     Failure,
@@ -11,6 +14,7 @@ from epochwright import (
     JobResult,
     SortedMap,
     Value,
+    allow,
     gather,
     internal,
     read_only,
@@ -91,6 +95,7 @@ class Show(Entity, dropped=["orders"]):
     def refunded(self) -> JobResult | None:
         return self.refunds
 
+    @allow(ANYONE)
     @read_only
     def terms(self) -> Terms:
         self._check_is_on()
@@ -143,6 +148,15 @@ class Section(Entity):
             del self.taken[seat]
         self.emit("seats", {"released": seats})
 
+    @allow(ANYONE)
+    @read_only
+    def map(self) -> list[int]:
+        """The seats that are taken, without their orders."""
+        seats: list[int] = []
+        while page := self.list_taken(seats[-1] if seats else 0):
+            seats += [seat for seat, _ in page]
+        return seats
+
     @read_only
     def list_taken(self, after: int = 0) -> list[tuple[int, str]]:
         return self.taken.all().after(after).ascending(PAGE)
@@ -177,8 +191,10 @@ class Order(Entity):
         Show(receipt.show).record_sale(self.key, len(receipt.seats), receipt.total)
         self.emit("orders", receipt)
 
+    @allow(SIGNED_IN)
     def pay(self, card: str) -> None:
         """Charges the card, and then confirms the order if it is still held."""
+        self._check_caller()
         total = self._held().total
         if self.is_paying:
             raise Abort("paying", "a card is being charged for this order")
@@ -201,8 +217,10 @@ class Order(Entity):
     def pay_back(self, charge: str) -> None:
         self.start(refund(charge))
 
+    @allow(SIGNED_IN)
     def abandon(self) -> None:
         """Ends the hold early."""
+        self._check_caller()
         self.cancel("expire")
         self.expire()
 
@@ -235,6 +253,16 @@ class Order(Entity):
     def get(self) -> tuple[Status, Receipt | None]:
         return self.status, self.receipt
 
+    @allow(SIGNED_IN)
+    @read_only
+    def progress(self) -> Status | Literal["paying"]:
+        self._check_caller()
+        return "paying" if self.is_paying else self.status
+
+    def _check_caller(self) -> None:
+        if self.caller.kind == "user" and self.caller.subject != self.fan:
+            raise Abort("not_yours", "this is not your order")
+
     def _release(self, receipt: Receipt) -> None:
         Section(f"{receipt.show}/{receipt.section}").release(receipt.seats)
         Fan(receipt.fan).give_back(receipt.show, len(receipt.seats))
@@ -256,6 +284,7 @@ class Fan(Entity):
     def register(self, email: Email) -> None:
         self.email = email.lower()
 
+    @allow(OWNER)
     @read_only
     def my_tickets(self) -> list[Receipt]:
         """The confirmed orders, newest first."""
@@ -263,6 +292,7 @@ class Fan(Entity):
         orders = gather(lambda key: Order(key).get(), keys)
         return [receipt for status, receipt in orders if receipt and status == "confirmed"]
 
+    @allow(OWNER)
     def reserve(self, show: str, section: Number, seats: Seats) -> Receipt:
         """Holds the seats for ten minutes, in which the order can be confirmed."""
         terms = Show(show).terms()

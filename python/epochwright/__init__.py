@@ -22,17 +22,22 @@ from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
 from ._index import Index, Page, Query
 from ._job import JobResult
+from ._public import ANYONE, OWNER, SIGNED_IN, Caller, allow, claim, role
 from ._schema import field
 from ._sorted_map import SortedMap
 from .client import AsyncClient, Backlog, Client, Event, Reply
 
 __all__ = [
+    "ANYONE",
+    "OWNER",
+    "SIGNED_IN",
     "Abort",
     "Aborted",
     "AsyncClient",
     "Attempt",
     "Backlog",
     "CallError",
+    "Caller",
     "Client",
     "Entity",
     "Event",
@@ -50,8 +55,11 @@ __all__ = [
     "Unavailable",
     "Value",
     "action",
+    "allow",
+    "claim",
     "field",
     "gather",
     "internal",
     "read_only",
+    "role",
 ]

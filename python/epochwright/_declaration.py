@@ -106,9 +106,11 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
             setattr(entity, name, field)
 
     entity._index_types = [index._declare(hints) for index in indexes.values()]
-    internal = _members.internal_names(entity)
+    internal, marks = _members.internal_names(entity), _members.marks(entity)
     functions = {
-        name: declare_function(instance, owner, name, member, name in internal)
+        name: declare_function(
+            instance, owner, name, member, name in internal, marks.get((owner, name), [])
+        )
         for name, (owner, member) in written.items()
         if inspect.isfunction(member) and not name.startswith("_")
     }

@@ -15,6 +15,7 @@ from . import _native
 from ._hashing import hash_value
 from ._index import Index, Query
 from ._json import to_json
+from ._public import Caller, class_body
 from ._reference import Reference
 from ._schema import FieldOptions, names
 
@@ -108,11 +109,8 @@ def internal(function: F) -> F:
         )
     function.__dict__["_internal"] = True
     # A decorator above this one may hide the function, so the class's body gets its name as well.
-    frame = inspect.currentframe()
-    while frame and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-        frame = frame.f_back
-    if frame and "__qualname__" in frame.f_locals:
-        frame.f_locals.setdefault(INTERNAL_NAMES, []).append(getattr(function, "__name__", ""))
+    if (body := class_body()) is not None:
+        body.setdefault(INTERNAL_NAMES, []).append(getattr(function, "__name__", ""))
     return function
 
 
@@ -285,6 +283,11 @@ class Entity(metaclass=_EntityType):
     def random(self) -> random.Random:
         """Like the module `random`, but the same in a replay. Do not use it for secrets."""
         return _RANDOM
+
+    @property
+    def caller(self) -> Caller:
+        """Who began this transaction. Every function that it calls sees the same."""
+        return Caller(*_native.caller())
 
     def now(self) -> datetime:
         """The time in UTC. It is constant during a transaction, and is the same in a replay."""

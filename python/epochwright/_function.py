@@ -19,6 +19,7 @@ from ._json import Changed, to_json
 from ._members import abort, function_hints, is_marked, place
 from ._passed import Receiver, Untyped
 from ._proof import proof
+from ._public import Mark
 from ._shape import arguments_shape
 from ._sharing import check_records
 from ._stored import ERRORS, check_same
@@ -41,7 +42,12 @@ class Function:
 
 
 def declare_function(
-    instance: Entity, owner: type, name: str, written: Callable[..., Any], is_internal: bool
+    instance: Entity,
+    owner: type,
+    name: str,
+    written: Callable[..., Any],
+    is_internal: bool,
+    marks: list[Mark],
 ) -> Function:
     """`owner` is the class that it is written in."""
     method = MethodType(written, instance)
@@ -64,6 +70,7 @@ def declare_function(
         name=name,
         internal=is_internal,
         read_only=read_only,
+        allowed=msgspec.json.encode([mark.for_runtime() for mark in marks]),
         instance=instance,
         method=method,
         arguments_type=arguments.type,

@@ -11,6 +11,7 @@ from typing import Any
 
 from . import _hints, _native
 from ._entity import INTERNAL_NAMES, Abort, Entity
+from ._public import MARKED, Mark
 from ._reference import looks_up_method
 
 #: What the application wrote, by the `id` of what has taken its place in a class, which it keeps.
@@ -81,6 +82,24 @@ def internal_names(entity: type) -> set[str]:
         names |= aliases
 
 
+def marks(entity: type) -> dict[tuple[type, str], list[Mark]]:
+    """By the class that a function is written in, and its name."""
+    found: dict[tuple[type, str], list[Mark]] = {}
+    for base in entity.__mro__:
+        own = {name: it for owner, name, it in written_members(base) if owner is base}
+        for function, mark in vars(base).get(MARKED, ()):
+            names = [n for n, it in own.items() if id(function) in map(id, _own_layers(n, it))]
+            where = f"{base.__name__}.{names[0] if names else function.__name__}"
+            if len(names) != 1:
+                count = f"the names {' and '.join(names)}" if names else "no name in its class"
+                raise TypeError(f"{where} is marked with `@allow`, but has {count}; it needs one")
+            [name] = names
+            if name[0] == "_" or name in internal_names(base) or not inspect.isfunction(own[name]):
+                raise TypeError(f"{where} is marked with `@allow`, but no client can call it")
+            found.setdefault((base, name), []).append(mark)
+    return found
+
+
 def function_hints(entity: type, owner: type, name: str, function: Any) -> dict[str, Any]:
     """The hints of a function that `entity` has from `owner`, which may be generic."""
     hints = typing.get_type_hints(function, include_extras=True)
@@ -113,7 +132,7 @@ def guard_hidden_names(entity: type, fields: set[str]) -> None:
     functions = [it for _, _, member in written for it in layers(member) if inspect.isfunction(it)]
     for name in sorted(vars(Entity).keys() & (members.keys() | fields)):
         # Types had these of their own before every entity had them, and theirs still win.
-        if name.startswith("_") or name in ("start", "for_each", "cancel_job"):
+        if name.startswith("_") or name in ("start", "for_each", "cancel_job", "caller"):
             continue
         if isinstance(vars(Entity)[name], property):
             raise TypeError(f"{entity.__name__}.{name}: every entity has this already; rename it")

@@ -2,7 +2,7 @@ from collections.abc import Callable
 from datetime import timedelta
 from os import PathLike
 from types import CodeType
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -12,6 +12,7 @@ class Aborting(BaseException): ...
 
 def is_running() -> bool: ...
 def key() -> str: ...
+def caller() -> tuple[Literal["user", "anonymous", "token", "system"], str | None]: ...
 def now() -> int: ...
 def random() -> int: ...
 def keep_for_this_run(attributes: dict[str, Any], name: str) -> None: ...
@@ -142,6 +143,7 @@ class Function:
         name: str,
         internal: bool,
         read_only: bool,
+        allowed: bytes,
         instance: object,
         method: Callable[..., Any],
         arguments_type: type,
@@ -196,7 +198,12 @@ class Application:
 class MemoryCluster:
     def __init__(self, application: Application, workers: int) -> None: ...
     def submit(
-        self, entity: str, key: str, function: str, arguments: bytes
+        self,
+        entity: str,
+        key: str,
+        function: str,
+        arguments: bytes,
+        visitor: tuple[str | None, bytes] | None = None,
     ) -> int | tuple[str, str]: ...
     def finish(self, ticket: int) -> tuple[tuple[int, int], bytes | tuple[str, str]]: ...
     def advance(self, by: int) -> int: ...
@@ -236,7 +243,7 @@ class Connection:
     def __init__(
         self,
         gateways: list[str],
-        token: str | None,
+        token: str | Callable[[], str] | None,
         ca: str | PathLike[str] | None,
         timeout: timedelta,
         id_lifetime: timedelta | None,

@@ -10,7 +10,7 @@ Every call is run twice here, and in two other processes. The test fails if the 
 """
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from datetime import datetime, timedelta
 from types import ModuleType
 from typing import Any, TypeVar, overload
@@ -29,12 +29,41 @@ from ._replica import Replicas
 from .client import Event, _read_events
 
 E = TypeVar("E", bound=Entity)
+#: The subject, if any, and the claims of one of the public. `None` is the cluster's own token.
+_Identity = tuple[str | None, bytes] | None
 
 # A `Kit` is made only after the application has been imported.
 _caches.install()
 
 
-class Kit:
+class Visitor:
+    """A client of a `Kit`. One of the public gets `forbidden` where a gateway would give it.
+
+    Unlike a gateway, a kit shows it the text of an exception.
+    """
+
+    def __init__(self, cluster: "_Cluster", identity: _Identity) -> None:
+        self._cluster, self._identity = cluster, identity
+
+    @overload
+    def entity(self, entity: type[E], key: str) -> E: ...
+    @overload
+    def entity(self, entity: str, key: str) -> Any: ...
+    def entity(self, entity: type[Entity] | str, key: str) -> Any:
+        """A reference whose methods return results, or raise `Aborted` or `Rejected`."""
+        return Remote(
+            entity, key, lambda call: Queued(self._cluster, call, self._identity).result()
+        )
+
+    def queue(self, entity: type[Entity] | str, key: str) -> Any:
+        """A reference whose methods return a `Queued`.
+
+        Once any outcome is asked for, all that are waiting run concurrently.
+        """
+        return Remote(entity, key, lambda call: Queued(self._cluster, call, self._identity))
+
+
+class Kit(Visitor):
     """An empty cluster in memory, and a client of it. It takes entity types, or modules of them.
 
     It has the actions that are given, and those of the types' own packages and modules.
@@ -54,22 +83,15 @@ class Kit:
             *(it for it in actions_beside(types) if it.__name__ not in given),
         ]
         self._actions = {it.__name__: it for it in actions}
-        self._cluster = _Cluster(types, actions, workers, compare_processes)
+        super().__init__(_Cluster(types, actions, workers, compare_processes), None)
 
-    @overload
-    def entity(self, entity: type[E], key: str) -> E: ...
-    @overload
-    def entity(self, entity: str, key: str) -> Any: ...
-    def entity(self, entity: type[Entity] | str, key: str) -> Any:
-        """A reference whose methods return results, or raise `Aborted` or `Rejected`."""
-        return Remote(entity, key, lambda call: Queued(self._cluster, call).result())
+    def user(self, subject: str, claims: Mapping[str, object] | None = None) -> Visitor:
+        """A client whose token has this subject, and claims such as `{"roles": ["staff"]}`."""
+        return Visitor(self._cluster, (subject, msgspec.json.encode(claims)))
 
-    def queue(self, entity: type[Entity] | str, key: str) -> Any:
-        """A reference whose methods return a `Queued`.
-
-        Once any outcome is asked for, all that are waiting run concurrently.
-        """
-        return Remote(entity, key, lambda call: Queued(self._cluster, call))
+    def anonymous(self) -> Visitor:
+        """A client without a token."""
+        return Visitor(self._cluster, (None, b"null"))
 
     def index(self, index: Query | str) -> Query:
         """All of an index, as a client reads it."""
@@ -157,8 +179,8 @@ class _Cluster:
         #: The functions of the calls that have not run yet, by ticket.
         self._waiting: dict[int, str] = {}
 
-    def submit(self, call: Call) -> int:
-        parts = (call.entity, call.key, call.function, call.arguments)
+    def submit(self, call: Call, identity: _Identity) -> int:
+        parts = (call.entity, call.key, call.function, call.arguments, identity)
         ticket = self._native.submit(*parts)
         if isinstance(ticket, tuple):
             raise Rejected(*ticket)
@@ -202,10 +224,10 @@ class _Cluster:
 class Queued:
     """A call that was sent, and may not have run yet."""
 
-    def __init__(self, cluster: _Cluster, call: Call) -> None:
+    def __init__(self, cluster: _Cluster, call: Call, identity: _Identity = None) -> None:
         self._cluster = cluster
         self._call = call
-        self._ticket = cluster.submit(call)
+        self._ticket = cluster.submit(call, identity)
 
     def result(self) -> Any:
         """Returns the function's result, or raises `Aborted`."""

@@ -179,6 +179,10 @@ impl epochwright_engine::Application for Functions {
         &self.identities
     }
 
+    fn allowed(&self, function: FunctionId) -> &[epochwright_engine::Allow] {
+        &self.functions[usize::from(function.0)].get().allowed
+    }
+
     fn schema(&self) -> &[TypeSchema] {
         &self.schema
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use epochwright::client::{Call, Client, Error, Options, Outcome, Reply};
+use epochwright::client::{Call, Client, Error, Options, Outcome, Reply, TokenSource};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -32,6 +32,7 @@ type Answer = (u64, bool, String);
 /// For the thread that takes the answers. No other thread of a connection runs Python.
 enum Message {
     Answer(Answer),
+    NeedsToken(Arc<Py<PyAny>>, oneshot::Sender<Result<String, String>>),
     /// With the OpenAPI document, once the function has asked for that by returning `None`.
     NeedsForms(Arc<Py<PyAny>>, Option<String>, oneshot::Sender<Option<Vec<Vec<u8>>>>),
 }
@@ -82,21 +83,27 @@ impl Connection {
     #[new]
     fn new(
         gateways: Vec<String>,
-        token: Option<String>,
+        token: Option<Bound<'_, PyAny>>,
         ca: Option<PathBuf>,
         timeout: Duration,
         id_lifetime: Option<Duration>,
     ) -> PyResult<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let (sender, answers) = mpsc::unbounded_channel();
+        let (token, user_token) = match token {
+            Some(fetch) if fetch.is_callable() => {
+                (None, Some(token_source(fetch.unbind(), sender.downgrade())))
+            }
+            token => (token.map(|it| it.extract()).transpose()?, None),
+        };
         let client = {
             let _inside = runtime.enter();
             Client::with_options(
                 gateways,
-                Options { token, ca, timeout, id_lifetime, ..Options::default() },
+                Options { token, user_token, ca, timeout, id_lifetime, ..Options::default() },
             )
             .map_err(misuse)?
         };
-        let (sender, answers) = mpsc::unbounded_channel();
         Ok(Self {
             runtime: Some(runtime),
             process: std::process::id(),
@@ -193,6 +200,11 @@ impl Connection {
         for message in messages {
             match message {
                 Message::Answer(answer) => answers.push(answer),
+                Message::NeedsToken(fetch, give) => {
+                    let token = fetch.call0(py).and_then(|it| it.extract(py));
+                    let _ = give.send(token.map_err(|error| error.to_string()));
+                    waker.wake_by_ref();
+                }
                 Message::NeedsForms(make, document, give) => {
                     let forms = make.call1(py, (document,)).and_then(|it| it.extract(py));
                     let _ = give.send(forms.unwrap_or(Some(Vec::new())));
@@ -245,6 +257,16 @@ impl Connection {
         });
         Ok(())
     }
+}
+
+/// The sender is weak, or the queue would never end.
+fn token_source(fetch: Py<PyAny>, sender: mpsc::WeakUnboundedSender<Message>) -> TokenSource {
+    let fetch = Arc::new(fetch);
+    TokenSource::new(move || {
+        let (give, token) = oneshot::channel();
+        let _ = sender.upgrade().map(|it| it.send(Message::NeedsToken(fetch.clone(), give)));
+        async { token.await.unwrap_or_else(|_| Err("the client is closed".into())) }
+    })
 }
 
 fn is_reused(reply: &Reply) -> bool {

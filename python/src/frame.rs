@@ -256,6 +256,15 @@ pub(crate) fn key(py: Python<'_>) -> PyResult<Bound<'_, PyString>> {
     Frame::with_engine(|frame| Ok(PyString::new(py, frame.key)))
 }
 
+/// The kind and the subject.
+#[pyfunction]
+pub(crate) fn caller() -> PyResult<(&'static str, Option<String>)> {
+    Frame::with_engine(|frame| {
+        let caller = frame.scope.caller();
+        Ok((caller.kind(), caller.subject().map(Into::into)))
+    })
+}
+
 #[pyfunction]
 pub(crate) fn now() -> PyResult<u64> {
     Frame::with_engine(|frame| Ok(frame.scope.now()))

@@ -2,12 +2,13 @@
 
 use std::sync::OnceLock;
 
-use epochwright_engine::{Invocation, Json, Stop};
+use epochwright_engine::{Allow, Invocation, Json, Stop};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use serde_json::value::RawValue;
 
 use crate::aborts::raise_caught_abort;
+use crate::application::bad_json;
 use crate::frame::{Frame, isolated};
 use crate::module_state::as_loaded;
 use crate::proof::Proof;
@@ -17,6 +18,7 @@ use crate::read_only;
 pub(crate) struct Function {
     pub(crate) identity: epochwright_engine::Function,
     read_only: bool,
+    pub(crate) allowed: Vec<Allow>,
     /// What the method gets as `self`.
     pub(crate) instance: Py<PyAny>,
     /// Bound to `instance`.
@@ -41,7 +43,7 @@ pub(crate) struct Function {
 #[pymethods]
 impl Function {
     #[new]
-    #[pyo3(signature = (*, entity, name, internal, read_only, instance, method, arguments_type,
+    #[pyo3(signature = (*, entity, name, internal, read_only, allowed, instance, method, arguments_type,
                         arguments_proof, pass_arguments, decode_arguments,
                         unpack_arguments, encode_result, result_proof, is_result_constrained,
                         decode_result, arguments_shape))]
@@ -51,6 +53,7 @@ impl Function {
         name: String,
         internal: bool,
         read_only: bool,
+        allowed: &[u8],
         instance: Py<PyAny>,
         method: Py<PyAny>,
         arguments_type: Py<PyAny>,
@@ -63,11 +66,12 @@ impl Function {
         is_result_constrained: bool,
         decode_result: Py<PyAny>,
         arguments_shape: String,
-    ) -> Self {
+    ) -> PyResult<Self> {
         let identity = epochwright_engine::Function { entity, name, internal };
-        Self {
+        Ok(Self {
             identity,
             read_only,
+            allowed: serde_json::from_slice(allowed).map_err(bad_json)?,
             instance,
             method,
             arguments_type,
@@ -81,7 +85,7 @@ impl Function {
             decode_result,
             limited_check: OnceLock::new(),
             arguments_shape,
-        }
+        })
     }
 
     /// What is wrong with these arguments, if anything.

@@ -1,6 +1,6 @@
 //! The Rust test kit's cluster, for `epochwright.testing`.
 
-use epochwright::glue::{Finished, MemoryCluster as Cluster};
+use epochwright::glue::{Finished, Identity, MemoryCluster as Cluster};
 use epochwright::testing::Refusal;
 use epochwright_engine::{Call, Epoch, Function};
 use parking_lot::Mutex;
@@ -41,7 +41,8 @@ impl MemoryCluster {
         py.detach(|| self.0.lock().allow_predictions());
     }
 
-    /// Returns the call's ticket, or why it is rejected.
+    /// Returns the call's ticket, or why it is rejected. A visitor has a subject, unless it is anonymous, and claims.
+    #[pyo3(signature = (entity, key, function, arguments, visitor=None))]
     fn submit(
         &self,
         py: Python<'_>,
@@ -49,8 +50,17 @@ impl MemoryCluster {
         key: &str,
         function: &str,
         arguments: &[u8],
-    ) -> Either<usize> {
-        py.detach(|| self.0.lock().submit(Call { entity, key, function, arguments })).into()
+        visitor: Option<(Option<String>, Vec<u8>)>,
+    ) -> PyResult<Either<usize>> {
+        let identity = match visitor {
+            None => Identity::Token,
+            Some((None, _)) => Identity::Anonymous,
+            Some((Some(subject), claims)) => {
+                Identity::User(subject, serde_json::from_slice(&claims).map_err(bad_json)?)
+            }
+        };
+        let call = Call { entity, key, function, arguments };
+        Ok(py.detach(|| self.0.lock().submit_as(&identity, call)).into())
     }
 
     /// Returns the call's position, and its result or its abort.

@@ -122,8 +122,8 @@ mod _native {
         events::EventReader,
         field::{Field, sealed_values},
         frame::{
-            Aborting, AuditHook, Pending, abort, abort_with, call_apart, cancel_timer, delete,
-            emit, is_running, key, note_collection, now, random,
+            Aborting, AuditHook, Pending, abort, abort_with, call_apart, caller, cancel_timer,
+            delete, emit, is_running, key, note_collection, now, random,
         },
         function::Function,
         index::{check_index, index_source, read_index},

@@ -44,3 +44,10 @@ def test_the_example_of_indexes_works(tmp_path: Path, monkeypatch: pytest.Monkey
     (tmp_path / "indexes_guide.py").write_text(example)
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("indexes_guide").test_indexes()
+
+
+def test_the_example_of_marks_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    [example] = re.findall(r"```python\n(.*?)```", GUIDE.with_stem("public").read_text(), re.DOTALL)
+    (tmp_path / "public_guide.py").write_text(example)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("public_guide").test_a_fan_takes_a_seat()

@@ -84,7 +84,7 @@ pub(crate) fn jobs(programs: &[TestProgram], quick: bool) -> anyhow::Result<Vec<
             in_python(stored_data, "FIXTURE_PYTHON", tool("python")?)?,
         ]);
     }
-    all.push(job(SHOP, "pytest")?);
+    all.push(job(SHOP, if quick { "pytest --ignore tests/test_fans.py" } else { "pytest" })?);
     for folder in ["python", SHOP] {
         for line in ["ruff format --check", "ruff check", "mypy"] {
             all.push(job(folder, line)?);

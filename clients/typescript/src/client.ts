@@ -5,7 +5,11 @@ import { backoff, Gateways, sleep } from "./gateways.js";
 import { randomId } from "./ids.js";
 import { Query } from "./query.js";
 import { type FinalReply, parseReply, type Reply } from "./reply.js";
+import { Token, type TokenSource } from "./token.js";
 import { TUNING } from "./tuning.js";
+
+/** Half of what a gateway allows, so that this clock may be wrong either way. */
+const USER_ID_LIFETIME = 12 * 3600 * 1000;
 
 /** What `epochwright-types` generates: the types of an application's functions, and which only read. */
 export interface Application<Functions> {
@@ -22,7 +26,8 @@ export interface ClientOptions<Functions = Untyped> {
   gateways: string | readonly string[];
   /** The generated description of the application. Without it, calls are not type-checked. */
   application?: Application<Functions>;
-  token?: string | undefined;
+  /** One of the cluster's own tokens, an end user's, or a function that renews that. */
+  token?: string | TokenSource | undefined;
   /** How long to keep retrying a call. The default is 30 seconds. */
   timeoutMs?: number;
   /** Makes the generated request IDs expire, so that the cluster can forget their replies. */
@@ -61,14 +66,14 @@ export class Client<Functions = Untyped> {
   readonly #traceparent: ClientOptions["traceparent"];
 
   constructor(options: ClientOptions<Functions>) {
-    this.#gateways = new Gateways([options.gateways].flat(), options.token, options.fetch);
+    const token = new Token(options.token);
+    this.#gateways = new Gateways([options.gateways].flat(), token, options.fetch);
     this.#batcher = new Batcher(this.#gateways);
     this.#readOnly = new Set(options.application?.readOnly);
     this.#timeout = options.timeoutMs ?? 30_000;
-    this.#idLifetime = options.idLifetimeMs;
+    this.#idLifetime = options.idLifetimeMs ?? (token.isOfUser ? USER_ID_LIFETIME : undefined);
     this.#traceparent = options.traceparent;
-    // A token that is confined to a prefix of request IDs names that prefix.
-    this.#idPrefix = options.token?.trim().match(/^ids~(.*?)~/)?.[1] ?? "";
+    this.#idPrefix = token.idPrefix;
   }
 
   /** Returns a typed reference. Its read-only functions are sent as reads, unless given an ID. */

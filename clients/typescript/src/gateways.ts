@@ -5,6 +5,7 @@
 //
 // A busy client also times those checks now and then, and prefers the gateways that answer soonest.
 
+import type { Token } from "./token.js";
 import { TUNING } from "./tuning.js";
 import { Uplink } from "./uplink.js";
 
@@ -47,14 +48,14 @@ export class Gateways {
   /** What went wrong most recently, for the message of a timeout. */
   lastError = "no reply yet";
   readonly #all: Gateway[];
-  readonly #headers: Record<string, string>;
+  readonly #token: Token;
   readonly #fetch: typeof fetch;
   readonly #uplink = new Uplink();
   #turn: number;
   #uncompared = 0;
   #compareAt = 0;
 
-  constructor(urls: readonly string[], token: string | undefined, customFetch?: typeof fetch) {
+  constructor(urls: readonly string[], token: Token, customFetch?: typeof fetch) {
     if (urls.length === 0) throw new TypeError("a client needs at least one gateway's URL");
     this.#all = urls.map((url) => ({
       url: baseUrl(url),
@@ -63,7 +64,7 @@ export class Gateways {
       delay: 0,
       isSlow: false,
     }));
-    this.#headers = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
+    this.#token = token;
     this.#fetch = customFetch ?? ((input, init) => fetch(input, init));
     this.#turn = Math.floor(Math.random() * urls.length);
   }
@@ -77,16 +78,18 @@ export class Gateways {
     request.signal?.addEventListener("abort", cancel);
     const arriving = <T>(part: Promise<T>, allowance = () => 0) =>
       this.#await(part, gateway, request, controller, allowance);
-    const post = () =>
+    const post = (headers: Record<string, string>) =>
       this.#fetch(gateway.url + request.path, {
         ...(request.body === undefined ? {} : { method: "POST", body: request.body }),
-        headers: this.#headers,
+        headers,
         cache: "no-store",
         signal: controller.signal,
       });
     try {
-      const response = await this.#uplink.carry(request.bodyBytes ?? 0, (allowance) =>
-        arriving(post(), allowance),
+      const response = await this.#token.send((headers) =>
+        this.#uplink.carry(request.bodyBytes ?? 0, (allowance) =>
+          arriving(post(headers), allowance),
+        ),
       );
       const { status } = response;
       yield { status, lines: [] };

@@ -5,3 +5,4 @@ export type { Event, EventOptions } from "./events.js";
 export type { IndexValue, Page, Query } from "./query.js";
 export type { FinalReply, Position, Problem } from "./reply.js";
 export { comparePositions } from "./reply.js";
+export type { TokenSource } from "./token.js";

@@ -264,3 +264,30 @@ test("a busy client leaves out a slow gateway, and returns when it is quick agai
   delay = 0;
   await untilItUses("1,2,3");
 });
+
+test("a refused token is renewed once, and its calls keep their expiring IDs", async () => {
+  const seen: string[][] = [];
+  const answer: typeof fetch = async (_url, init) => {
+    const token = new Headers(init?.headers).get("authorization") ?? "";
+    const { id } = JSON.parse(String(init?.body));
+    seen.push([token, id]);
+    const error = { code: "unauthorized", message: "" };
+    return token === "Bearer good"
+      ? Response.json({ id, outcome: "committed", result: 7, position: [1, 1] })
+      : Response.json({ id: null, outcome: "rejected", error }, { status: 401 });
+  };
+  const tokens = ["old", "good"];
+  const client = new Client({ gateways, fetch: answer, token: async () => tokens.shift() ?? "" });
+  assert.deepEqual([await client.call("a", "k", "f"), await client.call("a", "k", "f")], [7, 7]);
+  const id = seen[0]?.[1] ?? "";
+  assert.match(id, /^until:\d+:/);
+  assert.deepEqual(seen.slice(0, 2), [
+    ["Bearer old", id],
+    ["Bearer good", id],
+  ]);
+  assert.equal(seen.length, 3);
+
+  const signedOut = new Client({ gateways, fetch: answer, token: () => "old" });
+  await assert.rejects(signedOut.call("a", "k", "f"), { name: "Rejected", code: "unauthorized" });
+  assert.match(new Client({ gateways, token: "eyJ.e30.c2ln" }).newId(), /^until:/);
+});

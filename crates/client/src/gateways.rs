@@ -13,12 +13,14 @@ use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::http::Http;
+use crate::token::{TokenSource, UserToken, bearer};
 use crate::tuning::TUNING;
 use crate::uplink::Uplink;
 use crate::{Error, Liveness, Problem};
 
 pub(crate) struct Gateways {
     http: Http,
+    user_token: Option<UserToken>,
     all: Vec<Gateway>,
     liveness: Liveness,
     uplink: Uplink,
@@ -36,6 +38,7 @@ impl Gateways {
     pub(crate) fn new(
         urls: impl IntoIterator<Item: AsRef<str>>,
         token: Option<String>,
+        user_token: Option<TokenSource>,
         ca: Option<&Path>,
     ) -> Result<Self, Error> {
         let all = urls.into_iter().map(|url| Gateway::new(url.as_ref()));
@@ -45,13 +48,14 @@ impl Gateways {
         }
         let mut headers = HeaderMap::new();
         if let Some(token) = token {
-            let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
-                .map_err(|_| Error::Usage("the token must be one line of text".into()))?;
-            value.set_sensitive(true);
-            headers.insert(AUTHORIZATION, value);
+            if user_token.is_some() {
+                return Err(Error::Usage("give either `token` or `user_token`".into()));
+            }
+            headers.insert(AUTHORIZATION, bearer(&token).map_err(Error::Usage)?);
         }
         Ok(Self {
             http: Http::new(headers, ca, all.iter().all(|gateway| gateway.url.scheme() == "http"))?,
+            user_token: user_token.map(UserToken::new),
             turn: AtomicUsize::new(rand::random_range(0..all.len())),
             liveness: Liveness::new(all.len()),
             uplink: Uplink::default(),
@@ -193,7 +197,32 @@ impl Attempt<'_> {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Response, AttemptError> {
+        let Some(token) = &self.gateways.user_token else {
+            return self.send_once(method, path, body, None).await;
+        };
+        let unsent = |cause| AttemptError { cause, may_have_arrived: false };
+        let first = token.header(None).await.map_err(unsent)?;
+        let response = self.send_once(method.clone(), path, body.clone(), Some(&first)).await?;
+        if response.status() != StatusCode::UNAUTHORIZED {
+            return Ok(response);
+        }
+        match token.header(Some(&first)).await.map_err(unsent)? {
+            same if same == first => Ok(response),
+            renewed => self.send_once(method, path, body, Some(&renewed)).await,
+        }
+    }
+
+    async fn send_once(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+        authorization: Option<&HeaderValue>,
+    ) -> Result<Response, AttemptError> {
         let mut request = self.gateways.http.client().request(method, self.gateway.at(path));
+        if let Some(token) = authorization {
+            request = request.header(AUTHORIZATION, token);
+        }
         if self.is_retry {
             // Otherwise the retries of a mild overload would look like a flood.
             request = request.header("epochwright-retry", "1");

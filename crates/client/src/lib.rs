@@ -24,6 +24,7 @@ mod gateways;
 mod http;
 mod liveness;
 mod reply;
+mod token;
 mod tuning;
 mod uplink;
 
@@ -33,6 +34,7 @@ use std::time::Duration;
 
 #[doc(inline)]
 pub use epochwright_api::Event;
+use epochwright_api::limits::USER_ID_LIFETIME;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::StatusCode;
 use serde::Serialize;
@@ -47,6 +49,7 @@ pub use crate::events::{Backlog, Events};
 use crate::gateways::{Attempts, Gateways};
 pub use crate::liveness::Liveness;
 pub use crate::reply::{Error, Outcome, Problem, Reply};
+pub use crate::token::TokenSource;
 use crate::tuning::TUNING;
 
 /// The options of a [`Client`].
@@ -54,12 +57,14 @@ use crate::tuning::TUNING;
 pub struct Options {
     /// The cluster's bearer token, if it has one.
     pub token: Option<String>,
+    /// In place of `token`, what renews an end user's.
+    pub user_token: Option<TokenSource>,
     /// A PEM file with the certificates to trust for `https`, in place of the system's.
     pub ca: Option<PathBuf>,
     /// How long to keep trying before giving up with [`Error::Unknown`].
     pub timeout: Duration,
     /// If set, the request IDs that the client generates expire after this long, and the cluster
-    /// then forgets them. Otherwise the cluster keeps every reply forever.
+    /// then forgets them. Otherwise the cluster keeps every reply forever. For an end user the default is 12 hours.
     pub id_lifetime: Option<Duration>,
     /// Returns the W3C `traceparent` of the caller's current span, if it has one. It runs in the
     /// caller's task, for each call that has none of its own.
@@ -70,6 +75,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             token: None,
+            user_token: None,
             ca: None,
             timeout: Duration::from_secs(30),
             id_lifetime: None,
@@ -99,12 +105,15 @@ impl Client {
     /// Like [`new`](Self::new), with a token, a certificate to trust or other time limits.
     pub fn with_options(
         gateways: impl IntoIterator<Item: AsRef<str>>,
-        Options { token, ca, timeout, id_lifetime, traceparent }: Options,
+        Options { token, user_token, ca, timeout, id_lifetime, traceparent }: Options,
     ) -> Result<Self, Error> {
         let confined =
             token.as_deref().and_then(|it| it.trim().strip_prefix("ids~")?.split_once('~'));
         let id_prefix = confined.map_or("", |(prefix, _)| prefix).into();
-        let gateways = Arc::new(Gateways::new(gateways, token, ca.as_deref())?);
+        let is_user = user_token.is_some() || token.as_deref().is_some_and(token::is_jwt);
+        // Half of what a gateway allows, so that this clock may be wrong either way.
+        let id_lifetime = id_lifetime.or(is_user.then_some(USER_ID_LIFETIME / 2));
+        let gateways = Arc::new(Gateways::new(gateways, token, user_token, ca.as_deref())?);
         let (queue, queued) = mpsc::channel(TUNING.queued_calls);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
         Ok(Self { gateways, queue, timeout, id_lifetime, id_prefix, traceparent })

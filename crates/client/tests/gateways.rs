@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::post;
-use epochwright_client::{Call, Client, Error, Options};
+use epochwright_client::{Call, Client, Error, Options, TokenSource};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -299,4 +299,37 @@ async fn no_connection_is_shared_with_a_stream_of_events() {
     socket.read_exact(&mut hello).await.unwrap();
     let only_http1 = b"\x00\x09\x08http/1.1";
     assert!(hello.windows(only_http1.len()).any(|it| it == only_http1));
+}
+
+#[tokio::test]
+async fn a_refused_token_is_renewed_once_and_its_calls_keep_their_expiring_ids() {
+    let ids = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = ids.clone();
+    let handle = async move |headers: HeaderMap, body: String| {
+        let lines =
+            Vec::<Value>::from_iter(body.lines().map(|it| serde_json::from_str(it).unwrap()));
+        seen.lock().extend(lines.iter().map(|line| line["id"].as_str().unwrap().to_owned()));
+        match headers["authorization"] == "Bearer good" {
+            true => echo_all(0, &lines),
+            false => (StatusCode::UNAUTHORIZED, refuse(&Value::Null, "rejected", "unauthorized")),
+        }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/v1/batch", post(handle))).into_future(),
+    );
+    let client = |answers: Vec<Result<&'static str, &'static str>>| {
+        let answers = Mutex::new(answers.into_iter());
+        let next = move || std::future::ready(answers.lock().next().unwrap().map(String::from));
+        let user_token = Some(TokenSource::new(next));
+        Client::with_options([&url], Options { user_token, ..Options::default() }).unwrap()
+    };
+
+    let renewing = client(vec![Ok("old"), Err("the issuer is down"), Ok("good")]);
+    let results = join_all((0..3000).map(|n| call(&renewing, n))).await;
+    assert_eq!(results, (0..3000).map(Ok).collect::<Vec<_>>());
+    assert_eq!(ids.lock().iter().filter(|id| id.starts_with("until:")).count(), 3000);
+    let signed_out = call(&client(vec![Ok("old"); 2]), 0).await;
+    assert!(matches!(signed_out, Err(Error::Rejected(problem)) if problem.code == "unauthorized"));
 }

@@ -65,6 +65,27 @@ gateways:
   tolerations: []
   affinity: {}
 
+# With an issuer, these further gateways serve end users, behind the Service RELEASE-public-gateway.
+# See docs/guide/public.md. The others still serve runners, your services and the console.
+public-gateways:
+  # The options of the same names. Each of the first two needs the other.
+  oidcIssuer: ""
+  oidcAudience: ""
+  oidcRolesClaim: roles
+  allowOrigins: []
+  # The networks of the ingress, and of any CDN before it.
+  trustedProxies: []
+  userRate: 200
+  userWatches: 500
+  replicas: 2
+  resources:
+    requests: { cpu: "1", memory: 1Gi }
+    limits: { memory: 2Gi }
+  serviceType: ClusterIP
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+
 # They run the application's actions, and are idle if it has none. With 0, no action ever runs.
 # The certificate must have the name RELEASE-gateway, by which they reach the gateways.
 runners:

@@ -1,7 +1,7 @@
 from datetime import timedelta
 
 import pytest
-from epochwright import Refused
+from epochwright import CallError, Refused
 from epochwright.testing import Kit
 
 import app
@@ -81,3 +81,15 @@ def test_the_check_finds_money_that_is_astray(
 ) -> None:
     with pytest.raises(Wrong, match=problem):
         check({"charges": {"c": 5}, "refunds": refunded}, orders, revenue)
+
+
+def test_a_fan_cannot_touch_anothers_order_or_skip_the_payment(kit: Kit) -> None:
+    ada, bo = (kit.user(it).entity(Order, "ada/1") for it in ("ada", "bo"))
+    assert ada.progress() == "paying"
+    for call in bo.progress, bo.abandon, lambda: bo.pay("card"):
+        with pytest.raises(CallError, match="not_yours"):
+            call()
+    for closed in ada.confirm, lambda: kit.user("ada").entity(Fan, "ada").buy("hamlet", 1, (1,)):
+        with pytest.raises(CallError, match="forbidden"):
+            closed()
+    assert kit.anonymous().entity(Section, "hamlet/1").map() == [3, 4]

@@ -1,4 +1,4 @@
-{{/* Each of these takes a list of the chart's root and a role: worker, gateway, runner, coordinator, log, backup or upgrade. */}}
+{{/* Each of these takes a list of the chart's root and a role: worker, gateway, public-gateway, runner, coordinator, log, backup or upgrade. */}}
 
 {{- define "epochwright.selector" -}}
 app.kubernetes.io/name: epochwright

@@ -3,7 +3,7 @@ kind: ServiceAccount
 metadata:
   name: {{ .Release.Name }}
   annotations: {{ toJson .Values.serviceAccount.annotations }}
-{{- range compact (list "worker" "gateway" "coordinator" (ternary "" "runner" (not .Values.runners.replicas)) (ternary "log" "" (not .Values.log))) }}
+{{- range compact (list "worker" "gateway" (ternary "" "public-gateway" (not (index .Values "public-gateways").oidcIssuer)) "coordinator" (ternary "" "runner" (not .Values.runners.replicas)) (ternary "log" "" (not .Values.log))) }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

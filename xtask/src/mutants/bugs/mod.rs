@@ -2,6 +2,7 @@
 
 mod actions;
 mod additions;
+mod callers;
 mod checkpoints;
 mod commit;
 mod deletions;
@@ -51,6 +52,7 @@ pub(super) const AREAS: &[Area] = &[
     additions::AREA,
     time::AREA,
     timers::AREA,
+    callers::AREA,
     events::AREA,
     actions::AREA,
     jobs::AREA,
