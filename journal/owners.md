@@ -76,11 +76,11 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 | The writer of cuts follows from the view. | Done. A handover makes a numbered view. |
 | A view ends checkpoints and compactions. | Done, by the keeper. |
 | A standby must not answer reads. | Done. The simulator sends it some. |
-| A view drops the running reads of the store. | **Open.** With a slow store and 1.4 handovers a second, a tenth of the repeats of old IDs had no answer after 25 s. Keep them at an owner that keeps its partitions, and keep the manifests that a `Reader` has opened. |
+| A view drops the running reads of the store. | [Done](handover-cost.md#reads-of-the-store). |
 | Caches | In part. A former owner keeps its values, and a process its indexes. An heir fetches large values and stored replies. |
 | The vote on the time | In part. Standbys count, but do not vote. Doubt makes everyone an owner, which waits until all are ready. |
 | Inherited events | Done, as in any view. |
-| A view counts as a failure, and gateways resend. | A handover screens nothing and keeps the number of epochs in flight. Gateways still resend after 50 ms. |
+| A view counts as a failure, and gateways resend. | A handover screens nothing and keeps the number of epochs in flight. Gateways resend at once. |
 | Hubs, readers and the writer of cuts change places. | In part. Links and the control log's relay follow the home view. Shards and the writer of cuts follow the owners. |
 | The format, and gaps in a feed | Done. An heir fills a gap from the log. |
 

@@ -49,7 +49,7 @@ impl Dispatcher {
         let mut failing = vec![false; log.shards().into()];
         loop {
             let (now, in_flight_before) = (Instant::now(), appends.len());
-            control.borrow().view().inspect(|view| in_flight.follow(view));
+            follow(&mut held, &mut control, &mut in_flight);
             while let Some((own, records)) = in_flight.next_append(now) {
                 let records =
                     Vec::from_iter(records.into_iter().map(|(shard, it)| (shard, it.into())));
@@ -117,6 +117,15 @@ impl Dispatcher {
                 }
             }
         }
+    }
+}
+
+/// Tells the table of a new view, once it has had the last one's replies.
+fn follow(held: &mut Held, control: &mut watch::Receiver<ControlLog>, in_flight: &mut InFlight) {
+    if control.borrow().view_number() != in_flight.view() {
+        release(held, control, in_flight);
+        let control = control.borrow();
+        control.view().inspect(|view| in_flight.follow(view, control.last_cut(), Instant::now()));
     }
 }
 

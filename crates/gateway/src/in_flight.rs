@@ -184,11 +184,32 @@ impl InFlight {
         self.next_number += 1;
     }
 
-    pub(crate) fn follow(&mut self, view: &View) {
-        if self.routing.0 != view.number {
-            let shards = self.shards.count() as u16;
-            self.routing = (view.number, Routing::of(view, shards, &*self.application));
+    pub(crate) fn follow(&mut self, view: &View, cut: Option<&Cut>, now: Instant) {
+        if self.routing.0 == view.number {
+            return;
         }
+        let shards = self.shards.count() as u16;
+        self.routing = (view.number, Routing::of(view, shards, &*self.application));
+        // A view forgets who waits for its deferred calls. What it has yet to read, it runs without being asked.
+        let Some(cut) = cut.filter(|cut| cut.view < view.number) else { return };
+        self.shards.observe(cut, now);
+        for (number, pending) in self.pending.iter_mut().filter(|(_, it)| !it.abandoned) {
+            let has_run = match &pending.stage {
+                Stage::Queued | Stage::Appending => false,
+                Stage::Logged(places) => self.shards.has_run(places),
+                Stage::Executed(_) => true,
+            };
+            if has_run {
+                pending.entered = now;
+                self.metrics.resent("link_changed", pending.unanswered);
+                self.queue.push(*number, pending);
+            }
+        }
+    }
+
+    /// The number of the last view that it has been told of.
+    pub(crate) fn view(&self) -> ViewNumber {
+        self.routing.0
     }
 
     /// Returns an append to make now: the shard in whose name it is made, and its records with their shards. Pass

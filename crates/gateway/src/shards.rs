@@ -227,6 +227,11 @@ impl Shards {
         all.max().expect("an append has a record")
     }
 
+    /// Whether epochs have taken all of an append's records.
+    pub(crate) fn has_run(&self, places: &[RecordLocation]) -> bool {
+        places.iter().all(|place| place.offset < self.shards[usize::from(place.shard)].end)
+    }
+
     fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
         let shard = &mut self.shards[usize::from(place.shard)];
         let long_ago = |moment: EpochInstant| {

@@ -185,6 +185,9 @@ pub trait Log: Send + Sync {
         self.read(Stream::Control, from).map_ok(emptied).boxed()
     }
 
+    /// Advice: keep so many connections open, so that new readers and first appends need not wait for one.
+    fn open_ahead(&self, _connections: usize) {}
+
     /// The offsets that the stream holds now.
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
 

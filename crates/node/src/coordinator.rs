@@ -79,6 +79,8 @@ pub(crate) async fn serve(
     log: Arc<dyn Log>,
     settings: Settings,
 ) -> anyhow::Result<()> {
+    // For the first proposal to each leader.
+    log.open_ahead(1);
     let coordinator = Mutex::new(Coordinator::new(settings));
     let shared = Arc::new(Shared {
         coordinator,

@@ -155,9 +155,6 @@ pub(crate) struct NetworkTuning {
     /// The worker pauses a shard's reader only after it has seen the records, so this bounds the
     /// records that it has not seen.
     pub(crate) inbox_record_bytes: usize,
-    /// An unused early reader is closed after this long. A view that is still planned has been
-    /// announced again by then.
-    pub(crate) early_reader_lifetime: Duration,
     /// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that
     /// must discard a segment of each at once stalls every append.
     pub(crate) trim_spread: Duration,
@@ -585,7 +582,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         relay_timeout: Duration::from_secs(5),
         inbox_capacity: 256,
         inbox_record_bytes: 8 << 20,
-        early_reader_lifetime: Duration::from_secs(2),
         trim_spread: Duration::from_millis(1800),
     },
     heap: HeapTuning {

@@ -4,10 +4,11 @@
 //! [handover](epochwright_cluster::Handover) others may store them, so it reads by their manifests of the
 //! newest announced checkpoint. Memory drops only what that checkpoint has.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{Absent, Epoch, Found, PartitionId, ReplyLookup};
+use epochwright_engine::{Absent, Found, PartitionId, ReplyLookup};
 use parking_lot::Mutex;
 
 use crate::reply_lookup::Cache;
@@ -25,10 +26,22 @@ enum Source {
 
 struct Announced {
     snapshots: Snapshots,
-    partitions: Vec<PartitionId>,
-    newest: Mutex<Arc<Checkpoint>>,
-    /// The last checkpoint whose manifests were needed. Nothing is ever written with them.
-    opened: futures::lock::Mutex<Option<(Epoch, Writer)>>,
+    newest: Mutex<Arc<Scope>>,
+    /// The last manifests that were needed. Nothing is ever written with them.
+    opened: futures::lock::Mutex<Option<(Arc<Scope>, Writer)>>,
+}
+
+/// Where to look, and for which partitions. Those only grow, so that a search can outlast its partition's move.
+struct Scope {
+    checkpoint: Checkpoint,
+    partitions: BTreeSet<PartitionId>,
+}
+
+impl Scope {
+    fn covers(&self, other: &Self) -> bool {
+        self.checkpoint.epoch >= other.checkpoint.epoch
+            && self.partitions.len() >= other.partitions.len()
+    }
 }
 
 /// What the readers of announced checkpoints have cached. Objects never change, so it outlasts checkpoints and views.
@@ -49,16 +62,19 @@ impl Snapshots {
     pub fn reader_from(&self, newest: Checkpoint, partitions: Vec<PartitionId>) -> Reader {
         let snapshots =
             Self { value_indexes: self.read_before.value_indexes.clone(), ..self.clone() };
-        let (newest, opened) = (Mutex::new(Arc::new(newest)), Default::default());
-        Reader(Source::Announced(Arc::new(Announced { snapshots, partitions, newest, opened })))
+        let scope = Scope { checkpoint: newest, partitions: partitions.into_iter().collect() };
+        let (newest, opened) = (Mutex::new(Arc::new(scope)), Default::default());
+        Reader(Source::Announced(Arc::new(Announced { snapshots, newest, opened })))
     }
 }
 
 impl Reader {
-    /// Call it with each announcement, before asking for anything that only that checkpoint has.
-    pub fn follow(&self, newest: Checkpoint) {
+    /// Call it with each announcement and for new partitions, before asking for anything that needs them.
+    pub fn follow(&self, checkpoint: Checkpoint, more: &[PartitionId]) {
         if let Source::Announced(announced) = &self.0 {
-            *announced.newest.lock() = Arc::new(newest);
+            let mut newest = announced.newest.lock();
+            let partitions = newest.partitions.iter().chain(more).copied().collect();
+            *newest = Arc::new(Scope { checkpoint, partitions });
         }
     }
 
@@ -88,10 +104,10 @@ impl Reader {
             Source::Announced(announced) => announced,
         };
         loop {
-            let checkpoint = Arc::clone(&announced.newest.lock());
-            let found = async { read(announced.open(&checkpoint).await?).await }.await;
+            let scope = Arc::clone(&announced.newest.lock());
+            let found = async { read(announced.open(&scope).await?).await }.await;
             // Clean-up may have deleted what only an older checkpoint names.
-            if found.is_ok() || announced.newest.lock().epoch == checkpoint.epoch {
+            if found.is_ok() || announced.newest.lock().checkpoint.epoch == scope.checkpoint.epoch {
                 return found;
             }
         }
@@ -99,15 +115,16 @@ impl Reader {
 }
 
 impl Announced {
-    async fn open(&self, checkpoint: &Checkpoint) -> Result<Writer, Error> {
+    async fn open(&self, scope: &Arc<Scope>) -> Result<Writer, Error> {
         let mut opened = self.opened.lock().await;
-        if let Some((_, writer)) = opened.as_ref().filter(|(epoch, _)| *epoch >= checkpoint.epoch) {
+        if let Some((_, writer)) = opened.as_ref().filter(|(it, _)| it.covers(scope)) {
             return Ok(writer.clone());
         }
-        let manifest =
-            self.snapshots.through(Sceptical).inherit(checkpoint, &self.partitions).await?;
+        let (checkpoint, partitions) = (&scope.checkpoint, scope.partitions.iter().copied());
+        let partitions = Vec::from_iter(partitions);
+        let manifest = self.snapshots.through(Sceptical).inherit(checkpoint, &partitions).await?;
         let mut writer = self.snapshots.writer(&checkpoint.view, 0, manifest, checkpoint.epoch);
         writer.cache = Arc::clone(&self.snapshots.read_before.replies);
-        Ok(opened.insert((checkpoint.epoch, writer)).1.clone())
+        Ok(opened.insert((Arc::clone(scope), writer)).1.clone())
     }
 }

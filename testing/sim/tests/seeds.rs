@@ -349,6 +349,7 @@ fn three_hundred_more_seeds_change_owners_often() {
         "handovers before the home view's first checkpoint",
         "handovers in a move",
         "handovers in an upgrade",
+        "lookups that outlasted a handover",
         "old replies found after a handover",
         "pauses in a handover",
     ] {

@@ -25,13 +25,17 @@ pub struct Handover {
 
 impl Handover {
     /// The view that it makes, unless it does not fit `home`.
+    ///
+    /// Its members are in the order of their teams. So an heir takes its teammate's place, with that one's shards,
+    /// and nobody else's change.
     pub(crate) fn view(&self, home: &View) -> Option<View> {
         let mut owning = self.owners.clone();
-        owning.sort_unstable();
+        let rank = |it: &WorkerIndex| (home.teams.get(usize::from(*it)), *it);
+        owning.sort_unstable_by_key(rank);
         owning.dedup();
         let members = owning.iter().map(|it| home.members.get(usize::from(*it)).cloned());
         let members = members.collect::<Option<_>>()?;
-        let index = |owner| owning.partition_point(|it| it < owner) as WorkerIndex;
+        let index = |owner| owning.partition_point(|it| rank(it) < rank(owner)) as WorkerIndex;
         let owners = Vec::from_iter(self.owners.iter().map(index));
         (owners.len() == home.placement.owners.len()).then(|| {
             let placement = Placement { workers: owning.len() as u16, owners };

@@ -60,8 +60,6 @@ pub enum Effect {
         shard: u16,
         offsets: Range<u64>,
     },
-    /// Advice: these shards may be read within seconds, from these offsets or later ones.
-    ExpectShards(Vec<(u16, u64)>),
     PauseShard {
         shard: u16,
         paused: bool,
@@ -112,10 +110,10 @@ pub enum Effect {
         me: WorkerIndex,
         from: Option<Checkpoint>,
     },
-    /// Cancel all that `OpenSnapshots` began.
+    /// Cancel all that `OpenSnapshots` began, and all lookups and fetches.
     CloseSnapshots,
-    /// In this view, which a handover has made, look for these partitions' replies and large values in this
-    /// checkpoint. It comes again with each announcement.
+    /// This home view has had a handover. From now on, look for replies and large values in this checkpoint, for
+    /// these partitions too. It comes again with each handover and announcement.
     ReadSnapshots {
         view: ViewNumber,
         newest: Checkpoint,
@@ -124,7 +122,7 @@ pub enum Effect {
     Save(Snapshot),
     /// Add these changes of accepted epochs to this view's snapshots, before its first `Save`.
     SaveAhead(Vec<(PartitionId, Changes)>),
-    /// Look for these IDs' replies in this view's snapshots.
+    /// Look for these IDs' replies in the home view's snapshots.
     LookUpReplies(Vec<ReplyLookup>),
     /// Load partitions, without their large values. Loads outlive the view that asked for them.
     Load {
@@ -143,12 +141,12 @@ pub enum Effect {
         changes: Vec<Changes>,
         schema: SchemaHistory,
     },
-    /// Read a large value from this view's snapshots.
+    /// Read a large value from the home view's snapshots.
     Fetch {
         wanted: Absent,
         with_neighbours: bool,
     },
-    /// Cancel the readers of shards and attachments. Lookups and fetches need no answer any more.
+    /// Cancel the readers of shards and attachments.
     LeaveView,
 
     /// Delete everything before the trim point. If that fails, the next trim makes up for it.

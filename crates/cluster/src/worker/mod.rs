@@ -429,6 +429,9 @@ impl Worker {
                 }
                 assert!(self.entered < cx.history.view_number(), "a view is entered twice");
                 self.entered = cx.history.view_number();
+                if !cx.history.log().is_handed_over() {
+                    self.steps.fetches = Default::default();
+                }
                 let recovery = Recovery::begin(cx, &mut self.replicas, since)?;
                 self.relay.serve(cx);
                 Ok((Phase::Recovering(Box::new(recovery)), Some(cx.now.elapsed)))
@@ -495,8 +498,8 @@ impl Worker {
 
     fn manage_values(&mut self) -> Wake {
         let is_loading = matches!(self.phase, Phase::Recovering(_)) && self.replicas.lacking() > 0;
-        let fetches = &mut self.phase.membership()?.fetches;
-        let fetching = fetches.advance(&mut self.context, &self.memory_guard);
+        self.phase.membership()?;
+        let fetching = self.steps.fetches.advance(&mut self.context, &self.memory_guard);
         self.memory_guard.drop_values(&mut self.context, is_loading).or(fetching)
     }
 }

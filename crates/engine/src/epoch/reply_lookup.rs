@@ -5,9 +5,12 @@
 //! call again, which then runs. So a stalled store delays only these requests, and they cost
 //! nothing while they wait.
 //!
-//! None of this is part of the state, and a new view forgets it. Invariants:
+//! None of this is part of the state, and a new home view forgets it. It outlasts handovers, which may come more often
+//! than the store answers. Invariants:
 //!
 //! - No call is admitted while its ID is being looked up, so the store's answer cannot go stale.
+//! - If a call may have used the ID all the same, the search is *overtaken*. It then clears nothing. A reply that it
+//!   finds still counts, since an ID never has another.
 //! - An ID stops being cleared when a call uses it.
 //! - Answers leave with an epoch's replies, so an evicted worker's "not found" reaches nobody.
 
@@ -39,14 +42,20 @@ impl ReplyLookup {
     }
 }
 
+struct Search {
+    partition: PartitionId,
+    waiters: BTreeSet<Waiter>,
+    is_overtaken: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct ReplyLookups {
-    waiting: BTreeMap<Vec<u8>, BTreeSet<Waiter>>,
+    waiting: BTreeMap<Vec<u8>, Search>,
     pub(crate) waiters: usize,
     waiters_by_client: BTreeMap<Client, usize>,
     pub(crate) unasked: Vec<ReplyLookup>,
     pub(crate) answered: Vec<ReplyLookup>,
-    cleared: BTreeSet<Vec<u8>>,
+    cleared: BTreeMap<Vec<u8>, PartitionId>,
     room: Reservation,
 }
 
@@ -60,11 +69,24 @@ impl ReplyLookups {
     }
 
     pub(crate) fn is_cleared(&self, id: &[u8]) -> bool {
-        self.cleared.contains(id)
+        self.cleared.contains_key(id)
     }
 
     pub(crate) fn end_clearance(&mut self, id: &[u8]) {
         self.cleared.remove(id);
+    }
+
+    /// Other workers may now admit calls to the partitions that do not stay.
+    pub(crate) fn hand_over(&mut self, stays: impl Fn(PartitionId) -> bool) {
+        self.waiting.values_mut().for_each(|it| it.is_overtaken |= !stays(it.partition));
+        self.cleared.retain(|_, partition| stays(*partition));
+        self.answered.extend(self.unasked.extract_if(.., |it| !stays(it.partition)));
+    }
+
+    /// A deferred call has this ID. An epoch that was taken back may have shed it, and so have let a search begin.
+    pub(crate) fn overtake(&mut self, id: &[u8]) {
+        self.waiting.get_mut(id).into_iter().for_each(|it| it.is_overtaken = true);
+        self.end_clearance(id);
     }
 
     pub(crate) fn ask(
@@ -77,12 +99,12 @@ impl ReplyLookups {
         // One client alone may reach the limit, which leaves a quarter as much to the others.
         let own = self.waiters_by_client.entry(Client::of_ticket(waiter.ticket)).or_default();
         if *own + 4 * self.waiters < 5 * TUNING.replies.max_lookups {
-            let waiters = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
+            let search = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
                 let (id, room) = (id.clone(), self.room.clone());
                 self.unasked.push(ReplyLookup { partition, id, room, ..ReplyLookup::default() });
-                BTreeSet::new()
+                Search { partition, waiters: BTreeSet::new(), is_overtaken: false }
             });
-            let new = usize::from(waiters.insert(waiter));
+            let new = usize::from(search.waiters.insert(waiter));
             (self.waiters, *own) = (self.waiters + new, *own + new);
         } else if waiter.fingerprint.is_some() {
             answers.send(waiter, &Answer::Shed);
@@ -95,7 +117,9 @@ impl ReplyLookups {
     pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
         for ReplyLookup { id, mut reply, is_deferred, is_damaged, .. } in self.answered.drain(..) {
             let is_damaged = reply.take_if(|it| !is_reply(it)).is_some() || is_damaged;
-            for waiter in self.waiting.remove(&id).expect("each lookup is answered once") {
+            let search = self.waiting.remove(&id).expect("each lookup is answered once");
+            let is_deferred = is_deferred || search.is_overtaken;
+            for waiter in search.waiters {
                 self.waiters -= 1;
                 *self.waiters_by_client.entry(Client::of_ticket(waiter.ticket)).or_default() -= 1;
                 match (&reply, waiter.fingerprint) {
@@ -113,7 +137,7 @@ impl ReplyLookups {
                 if self.cleared.len() >= TUNING.replies.max_lookups {
                     self.cleared.clear();
                 }
-                self.cleared.insert(id);
+                self.cleared.insert(id, search.partition);
             }
         }
     }
@@ -123,6 +147,30 @@ impl ReplyLookups {
 mod tests {
     use super::*;
     use crate::GatewayId;
+
+    #[test]
+    fn a_search_clears_its_id_only_if_no_call_can_have_used_that() {
+        let (mut lookups, mut answers) =
+            (ReplyLookups::default(), Answers::new(Reservation::default()));
+        let waiter = Waiter { gateway: GatewayId(1), ticket: 0, fingerprint: None };
+        let all = [(0, "stays"), (0, "deferred"), (1, "leaves"), (1, "unasked")];
+        let mut running = Vec::new();
+        for (partition, id) in all {
+            running.append(&mut lookups.unasked);
+            lookups.ask(partition, id.as_bytes(), waiter, &mut answers);
+        }
+        lookups.hand_over(|partition| partition == 0);
+        lookups.overtake(b"deferred");
+        lookups.hand_over(|_| true);
+        assert!(lookups.unasked.is_empty());
+        lookups.answered.append(&mut running);
+        lookups.settle(0, &mut answers);
+        assert_eq!(all.map(|it| lookups.is_cleared(it.1.as_bytes())), [true, false, false, false]);
+        assert_eq!(lookups.waiters, 0);
+
+        lookups.hand_over(|_| false);
+        assert!(!lookups.is_cleared(b"stays"));
+    }
 
     #[test]
     fn one_clients_lookups_leave_room_for_anothers() {

@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use super::folder::Identity;
 use super::packing::pack;
 use super::stale_copy::Run;
-use super::wire::{self, Action, Connection, Remote, Request};
+use super::wire::{Action, Connection, Remote, Request};
 use crate::tuning::TUNING;
 use crate::{LogError, Offset, PartOutcome, Rank, Stream};
 
@@ -179,7 +179,7 @@ async fn connect(
     let mut cause = LogError::unavailable("the server does not answer");
     while Instant::now() < deadline {
         let pause = server.pause();
-        match wire::dial(server, request).await {
+        match server.dial_quickly(request).await {
             Err(error @ LogError::Unavailable(_)) => cause = error,
             outcome => return outcome,
         }

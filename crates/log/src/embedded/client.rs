@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::appender::{Addition, Appender, RankedRecord};
 use super::filler::FillClient;
 use super::folder::Identity;
+use super::open_ahead::OpenAhead;
 use super::stale_copy::SeenOffsets;
 use super::topics::{Replicas, TopicClient, TopicRequest};
 use super::wire::{self, Action, Connection, Remote, Request};
@@ -46,7 +47,8 @@ struct Client {
 
 pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, AttemptError> {
     let servers = leader_watch::start(links, &Vec::from_iter(address.split(',')));
-    let server = Remote { links: links.clone(), servers, seen: SeenOffsets::default() };
+    let open_ahead = OpenAhead::start(links.clone(), servers.clone());
+    let server = Remote { links: links.clone(), servers, seen: SeenOffsets::default(), open_ahead };
     let (_, identity) = wire::greet::<Identity>(&server, &Request::Identify)
         .await
         .map_err(|e| AttemptError::Transient(e.to_string()))?;
@@ -161,6 +163,10 @@ impl Log for Client {
         self.open_reader(Stream::Control, from, move |from| Action::Read { from, pace })
     }
 
+    fn open_ahead(&self, connections: usize) {
+        self.server.open_ahead.keep(connections);
+    }
+
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         let records = self.open_reader(Stream::Control, from, |from| Action::ReadWhole { from });
         records.map_ok(|it| Record { bytes: attachment_of(&it.bytes), ..it }).boxed()
@@ -255,7 +261,7 @@ async fn ask_within<T: DeserializeOwned>(
 
 /// Feeds a reader from one connection, until the reader is dropped or the connection fails.
 async fn follow(server: &Remote, request: &Request, feed: &mut Feed) -> Result<(), LogError> {
-    let ((mut incoming, _outgoing), run) = wire::dial(server, request).await?;
+    let ((mut incoming, _outgoing), run) = server.dial_quickly(request).await?;
     while !feed.is_abandoned() {
         let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
         let mut frames = answer.map_err(LogError::unavailable)??;

@@ -30,6 +30,7 @@ mod intake_tests;
 mod leader_watch;
 mod log_path;
 mod lone;
+mod open_ahead;
 mod packing;
 mod replica;
 mod requests;

@@ -15,6 +15,7 @@ use super::cuts::add_part;
 use super::delivery::send_records;
 use super::folder::Identity;
 use super::lone::Lone;
+use super::open_ahead;
 use super::replica::Replica;
 use super::service::{Channel, Form, Service};
 use super::stale_copy::{Ends, StaleCopyAlarm};
@@ -43,8 +44,12 @@ impl Requests {
     pub(super) async fn serve(self: Arc<Self>, socket: TcpStream) -> Result<(), LogError> {
         let link = self.links.accept(socket).await.map_err(LogError::unavailable)?;
         let mut connection = wire::split(link);
-        let (request, seen) = within(TUNING.timeout, connection.0.receive()).await?;
+        let (request, seen) = match within(TUNING.timeout, connection.0.receive()).await? {
+            (Request::Later, _) => within(open_ahead::LIFETIME, connection.0.receive()).await?,
+            first => first,
+        };
         match (request, &self.backend) {
+            (Request::Later, _) => Err(LogError::unavailable("a request was put off twice")),
             (Request::Identify, _) => {
                 let identity = self.service().await.and_then(|_| self.identity());
                 connection.1.answer(identity).await

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::folder::Identity;
 use super::leader_watch::Servers;
+use super::open_ahead::OpenAhead;
 use super::replica::Hello;
 use super::service::Channel;
 use super::stale_copy::{Ends, Run, SeenOffsets};
@@ -43,6 +44,8 @@ pub(super) enum Request {
     Fill(Identity, Channel, Offset),
     /// From a process that may want a seat. Answered by any replica with what it knows.
     Survey,
+    /// The request follows when the client has one. Not answered.
+    Later,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,6 +118,7 @@ pub(super) struct Remote {
     pub(super) links: Links,
     pub(super) servers: watch::Receiver<Servers>,
     pub(super) seen: SeenOffsets,
+    pub(super) open_ahead: OpenAhead,
 }
 
 /// Opens a connection that ends with `end`, and sends `request` and the stream ends that were `seen`.
@@ -134,7 +138,7 @@ pub(super) async fn open(
 
 /// Opens a connection to the leader. Also returns its first answer.
 pub(super) async fn greet<T: DeserializeOwned>(
-    Remote { links, servers, seen }: &Remote,
+    Remote { links, servers, seen, .. }: &Remote,
     request: &Request,
 ) -> Result<(Connection, T), LogError> {
     let mut servers = servers.clone();

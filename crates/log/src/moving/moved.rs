@@ -142,6 +142,10 @@ impl Log for Moved {
         self.follow(Stream::Control, from, |from| self.log.read_control(from, pace))
     }
 
+    fn open_ahead(&self, connections: usize) {
+        self.log.open_ahead(connections);
+    }
+
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         self.follow(Stream::Control, from, |from| self.log.read_attachments(from))
     }

@@ -7,6 +7,7 @@ mod client;
 mod clients;
 mod edges;
 mod export;
+mod handovers;
 mod holds;
 mod import;
 mod memory;

@@ -18,17 +18,17 @@ const WORKERS: usize = 4;
 const PROMISED: Duration = Duration::from_secs(30);
 
 /// A cluster whose workers each reach the store through an endpoint of their own.
-struct Site {
+pub(crate) struct Site {
     workers: Vec<Child>,
     client: Client,
     deposits: u64,
-    cluster: Cluster,
-    s3: SlowS3,
+    pub(crate) cluster: Cluster,
+    pub(crate) s3: SlowS3,
     _dir: TempDir,
 }
 
 impl Site {
-    fn start() -> Self {
+    pub(crate) fn start() -> Self {
         let (dir, cluster) = crate::start(&["--no-restart", "--workers", &WORKERS.to_string()]);
         let (s3, first) = (SlowS3::start(WORKERS), || cluster.manifest().with_role(Role::Worker));
         first().for_each(|worker| cluster.freeze(&worker.name).unwrap());
@@ -54,7 +54,7 @@ impl Site {
     }
 
     /// Their steps are slow, so that the epochs take most of the time.
-    fn start_workers(&mut self) {
+    pub(crate) fn start_workers(&mut self) {
         self.start_workers_at(SlowS3::address);
     }
 
@@ -70,7 +70,7 @@ impl Site {
         }
     }
 
-    fn kill_workers(&mut self) {
+    pub(crate) fn kill_workers(&mut self) {
         self.workers.iter_mut().for_each(|worker| _ = worker.kill());
         self.workers.drain(..).for_each(|mut worker| _ = worker.wait());
     }
@@ -92,7 +92,7 @@ impl Site {
         eventually("a status", || self.client.get("/v1/status").body["checkpoint_epoch"].as_i64())
     }
 
-    fn deposit_until_saved(&mut self) {
+    pub(crate) fn deposit_until_saved(&mut self) {
         let (began, epoch) = (Instant::now(), self.deposit());
         while self.checkpoint() < epoch {
             assert!(began.elapsed() < 2 * PROMISED, "no checkpoint comes");

@@ -255,10 +255,7 @@ impl Driver {
                     world.fail(format!("{node:?} cannot read a value: {detail}"));
                 }
             }
-            Effect::LeaveView => {
-                self.shard_readers.renew();
-                self.store_tasks.leave_view();
-            }
+            Effect::LeaveView => self.shard_readers.renew(),
             Effect::CloseSnapshots => self.store_tasks.close(),
             Effect::ReadSnapshots { view, newest, partitions } => {
                 self.store_tasks.read(host, view, newest, partitions)
@@ -268,7 +265,7 @@ impl Driver {
             Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),
             Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),
-            Effect::ExpectShards(_) | Effect::Discard(_) => {}
+            Effect::Discard(_) => {}
             Effect::Observe(Observation::View(view)) => self.application.enter(view.number),
             Effect::Observe(Observation::Home(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);

@@ -34,9 +34,8 @@ pub(super) struct StoreTasks {
     snapshots: Snapshots,
     loads: Rc<Scope>,
     audit: Rc<Scope>,
-    /// All that belongs to the home view, and to the newest.
+    /// All that belongs to the home view.
     writing: Rc<Scope>,
-    reading: Rc<Scope>,
     reader: Option<Reader>,
     saves: Option<mpsc::UnboundedSender<Save>>,
     lookups: Option<mpsc::UnboundedSender<Vec<ReplyLookup>>>,
@@ -51,7 +50,6 @@ impl StoreTasks {
             loads: Scope::inside(&process.scope),
             audit: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
-            reading: Scope::inside(&process.scope),
             reader: None,
             saves: None,
             lookups: None,
@@ -261,7 +259,7 @@ impl StoreTasks {
     fn answer(&mut self, view: ViewNumber) -> impl FnOnce(&Host, Reader) + use<> {
         let ((lookups, asked), (fetches, wanted)) = (mpsc::unbounded(), mpsc::unbounded());
         (self.lookups, self.fetches) = (Some(lookups), Some(fetches));
-        let scope = Rc::clone(&self.reading);
+        let scope = Rc::clone(&self.writing);
         move |host, reader| {
             let (inner, own) = (Rc::clone(&scope), reader.clone());
             host.spawn(&scope, |host| look_up_replies(host, inner, view, own, asked));
@@ -278,7 +276,7 @@ impl StoreTasks {
         partitions: Vec<PartitionId>,
     ) {
         if let Some(reader) = &self.reader {
-            return reader.follow(newest);
+            return reader.follow(newest, &partitions);
         }
         let reader = self.snapshots.reader_from(newest, partitions);
         self.answer(view)(host, self.reader.insert(reader).clone());
@@ -294,12 +292,7 @@ impl StoreTasks {
 
     pub(super) fn close(&mut self) {
         self.writing.renew();
-        self.saves = None;
-    }
-
-    pub(super) fn leave_view(&mut self) {
-        self.reading.renew();
-        (self.reader, self.lookups, self.fetches) = (None, None, None);
+        (self.saves, self.reader, self.lookups, self.fetches) = Default::default();
     }
 
     pub(super) fn trim(&self, host: &Host, trim_point: TrimPoint) {
@@ -346,7 +339,15 @@ async fn look_up_replies(
     while let Some(lookups) = asked.next().await {
         let reader = reader.clone();
         host.spawn(&scope, async move |host| {
+            let began_in = host.process.condition.get().view;
             let found = persist(&host, async || reader.look_up_replies(&lookups).await).await;
+            // Long enough for another owner to run the call.
+            if host.world.log.borrow().control.is_handed_over() && host.world.one_in(4) {
+                host.world.sleep_random(0..1000).await;
+            }
+            if host.process.condition.get().view != began_in {
+                host.world.count("lookups that outlasted a handover");
+            }
             let told = found.map(|answers| {
                 if answers.iter().any(|answer| answer.reply.is_some()) {
                     host.world.count("old replies found in the store");

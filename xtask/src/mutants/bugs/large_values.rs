@@ -39,6 +39,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a replay does not fetch the values that it lacks",
-        edits: &[("cluster/src/worker/epoch/membership.rs", "self.fetches.want(lacking);", "")],
+        edits: &[("cluster/src/worker/epoch/membership.rs", "steps.fetches.want(lacking);", "")],
     },
 ];

@@ -28,7 +28,19 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an heir goes on reading the checkpoint that was the newest at the handover",
-        edits: &[("snapshot/src/reader.rs", "*announced.newest.lock() = Arc::new(newest);", "let _ = (announced, newest);")],
+        edits: &[("snapshot/src/reader.rs", "Scope { checkpoint, partitions });", "Scope { checkpoint: (checkpoint, newest.checkpoint.clone()).1, partitions });")],
+    },
+    Mutant {
+        bug: "a search for an old ID clears it although another worker has owned its partition meanwhile",
+        edits: &[("engine/src/epoch/reply_lookup.rs", "it.is_overtaken |= !stays(it.partition)", "it.is_overtaken |= false")],
+    },
+    Mutant {
+        bug: "an ID stays cleared while another worker owns its partition",
+        edits: &[("engine/src/epoch/reply_lookup.rs", "|_, partition| stays(*partition)", "|_, _| true")],
+    },
+    Mutant {
+        bug: "an heir does not open the manifests of partitions that it gains between two checkpoints",
+        edits: &[("snapshot/src/reader.rs", "self.partitions.len() >= other.partitions.len()", "true")],
     },
     Mutant {
         bug: "a reader that starts at a checkpoint's cut misses the handover",

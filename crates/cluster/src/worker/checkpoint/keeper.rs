@@ -63,6 +63,7 @@ impl Keeper {
     }
 
     pub(crate) fn close(cx: &mut Context) {
+        cx.engine.forget_lookups();
         cx.effects.extend(std::mem::take(&mut cx.keeper).view.map(|_| Effect::CloseSnapshots));
     }
 

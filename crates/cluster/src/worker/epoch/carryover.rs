@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::admission::LogSpace;
 use super::clock::Clock;
+use super::fetches::Fetches;
 use super::load_meter::LoadMeter;
 use super::read_queue::ReadQueue;
 use super::status::PeerSummary;
@@ -18,6 +19,7 @@ pub(crate) struct Steps {
     pub(crate) mailbox: Mailbox<PeerSummary>,
     pub(crate) clock: Clock,
     pub(crate) reads: ReadQueue,
+    pub(crate) fetches: Fetches,
 }
 
 /// What only new epochs need.

@@ -12,7 +12,8 @@
 //! pause, in case the object has been put back, and its transactions get `retry` once they have
 //! waited too long.
 //!
-//! Only the partitions record which values are absent, so a new view simply starts again.
+//! Only the partitions record which values are absent, so a new home view simply starts again. Requests outlast
+//! handovers, which may come more often than the store answers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

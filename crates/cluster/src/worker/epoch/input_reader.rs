@@ -38,7 +38,7 @@ pub(crate) struct InputReader {
 }
 
 /// Those of the shards, with their offsets, that `me` reads in `view`.
-pub(crate) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
+fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
     let all = (0..).zip(offsets.iter().copied());
     all.filter(|(shard, _)| shard_reader(*shard, offsets.len(), view.members.len()) == me).collect()
 }
@@ -51,6 +51,8 @@ impl InputReader {
             cx.effects.push_back(Effect::ReadShard { view: view.number, shard: number, from });
             let mut shard = Shard::new(number, from);
             shard.is_reopened = is_reopened;
+            let mut giving = cx.history.last_cut().into_iter().flat_map(|cut| &cut.inputs);
+            shard.expects_backlog = giving.any(|(gave, _)| *gave == number);
             self.shards.push(shard);
         }
     }
@@ -83,6 +85,11 @@ impl InputReader {
     pub(crate) fn has_far_calls(&mut self, cx: &Context, routes: &Routes) -> bool {
         let is_near = |call: &Call| routes.shares_hub(cx.engine.root_owner(call));
         self.shards.iter_mut().any(|shard| shard.has_far_calls(is_near))
+    }
+
+    /// Whether a shard that gave the last view's last epoch some input has yet to deliver a record.
+    pub(crate) fn expects_backlog(&self) -> bool {
+        self.shards.iter().any(|shard| shard.expects_backlog)
     }
 
     pub(crate) fn awaits_record(&self) -> bool {

@@ -6,8 +6,7 @@
 //!    store.
 //! 2. Future members load all that they will hold, as owners or as standbys, unless they have it already.
 //!    Nobody drops anything before the view, so no partition is ever without a standby because of it.
-//! 3. When all have reported that, the coordinator marks the intent ready. Future members open
-//!    their shards.
+//! 3. When all have reported that, the coordinator marks the intent ready.
 //! 4. Worker 0 appends the view behind one of its cuts.
 //!
 //! A failure at any point causes its own view, and the intent is forgotten. It outlasts a [handover](crate::Handover).
@@ -21,15 +20,13 @@ use std::time::Duration;
 use epochwright_engine::PartitionId;
 
 use crate::tuning::TUNING;
-use crate::worker::epoch::input_reader;
-use crate::worker::{Context, Effect};
+use crate::worker::Context;
 use crate::{Intent, View};
 
 /// How long a worker keeps the standbys for an intent after its last repeat. They are expensive, so they
 /// outlast a coordinator's hesitation.
 const PLANNED_VIEW_TTL: Duration = TUNING.views.repeat_interval.saturating_mul(10);
-/// Worker 0 appends a planned view this long after it is ready, so that the members have connected to
-/// their new shards. It tries again as often.
+/// Worker 0 appends a planned view this long after it is ready, and tries again as often.
 const HANDOVER_DELAY: Duration = Duration::from_millis(100);
 /// Each second of waiting for a recent checkpoint raises the acceptable age by this many
 /// seconds, so that the wait ends.
@@ -56,7 +53,7 @@ pub(crate) struct PlannedView {
 
 impl PlannedView {
     /// `known` is what the last intent planned.
-    pub(crate) fn read(cx: &mut Context, known: Option<Self>, intent: Intent) -> Self {
+    pub(crate) fn read(cx: &Context, known: Option<Self>, intent: Intent) -> Self {
         let (now, me, fingerprint) = (cx.now.elapsed, &cx.identity.member, intent.fingerprint());
         let owned = |view: &View| {
             Vec::from_iter(view.index_of(me).into_iter().flat_map(|me| view.placement.owned_by(me)))
@@ -77,12 +74,6 @@ impl PlannedView {
         let handed_over = same.as_ref().and_then(|known| known.handed_over);
         let ready_since = same.and_then(|known| known.ready_since).or(intent.ready.then_some(now));
         let view = intent.view;
-        if let Some(me) = view.index_of(me).filter(|_| intent.ready)
-            && let Some(last) = cx.history.last_cut()
-        {
-            let shards = input_reader::shards_of(&view, me, &last.ends);
-            cx.effects.push_back(Effect::ExpectShards(shards));
-        }
         Self {
             view,
             fingerprint,
@@ -97,7 +88,7 @@ impl PlannedView {
     }
 
     /// The same plan, after a handover has changed what this worker owns and has taken the plan's number.
-    pub(crate) fn renumbered(self, cx: &mut Context) -> Self {
+    pub(crate) fn renumbered(self, cx: &Context) -> Self {
         let view = View { number: cx.history.view_number() + 1, ..self.view.clone() };
         let (intent, last_read) =
             (Intent { view, ready: self.ready_since.is_some() }, self.last_read);

@@ -208,7 +208,6 @@ impl World {
                 self.tell(name, Event::RepliesLookedUp { view, answers });
             }
             Effect::PauseShard { .. }
-            | Effect::ExpectShards(_)
             | Effect::CancelLoads
             | Effect::Fetch { .. }
             | Effect::Discard(_)

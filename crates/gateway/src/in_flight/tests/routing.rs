@@ -26,7 +26,7 @@ fn view(machines: u16) -> View {
 fn following(view: &View, now: Instant) -> InFlight {
     let mut in_flight = in_flight(now);
     in_flight.shards = Shards::new(SHARDS, true, 0, now);
-    in_flight.follow(view);
+    in_flight.follow(view, None, Instant::now());
     in_flight
 }
 
@@ -77,4 +77,23 @@ fn calls_in_a_shard_that_nobody_reads_are_sent_again_to_another() {
     let (shard, record) = in_flight.next_record(now).unwrap();
     assert_ne!(shard, unread);
     assert_eq!(tickets(record).len(), 200);
+}
+
+#[test]
+fn a_new_view_is_at_once_sent_the_calls_that_have_run_and_have_no_reply() {
+    let (now, (client, _chunks), first) = (Instant::now(), mpsc::unbounded(), view(1));
+    let mut in_flight = following(&first, now);
+    let sent = [0, 1].map(|offset| {
+        submit_calls(&mut in_flight, &client, now);
+        let (own, mut records) = in_flight.next_append(now).unwrap();
+        in_flight.finish_append(own, Some(&[(0, offset)]), now);
+        tickets(records.remove(0).1)
+    });
+    let last = Cut { view: first.number, ..cut([1; SHARDS as usize]) };
+    in_flight.follow(&first, Some(&last), now);
+    assert!(in_flight.next_append(now).is_none());
+
+    in_flight.follow(&View { number: 2, ..first }, Some(&last), now);
+    let (_, mut records) = in_flight.next_append(now).unwrap();
+    assert_eq!(tickets(records.remove(0).1), sent[0]);
 }

@@ -1,4 +1,4 @@
-//! Finds cold replies and large values in the store, for the partitions that this worker owns in one view.
+//! Finds cold replies and large values in the store, for the partitions that this worker owns in one home view.
 
 use std::collections::BTreeSet;
 use std::time::Instant;

@@ -66,7 +66,7 @@ pub(super) struct Storage {
     view_check: Arc<ViewCheck>,
     /// The saver of the home view, and its queue.
     saver: Option<(Task, mpsc::Sender<Save>)>,
-    /// In a view that a handover has made, what reads in place of the saver.
+    /// Once that view has had a handover, what reads in place of the saver.
     reader: Option<(Reader, Task)>,
     /// Tells the saver that it has work.
     needed: Arc<Notify>,
@@ -216,7 +216,7 @@ impl Storage {
         partitions: Vec<PartitionId>,
     ) {
         if let Some((reader, _)) = &self.reader {
-            return reader.follow(newest);
+            return reader.follow(newest, &partitions);
         }
         let (reader, (finder, questions)) =
             (self.snapshots.snapshots.reader_from(newest, partitions), self.finder(view));
@@ -256,11 +256,11 @@ impl Storage {
     }
 
     pub(super) fn leave_view(&mut self) {
-        (self.reader, self.lookups, self.fetches, self.clean) = Default::default();
+        self.clean = None;
     }
 
     pub(super) fn close(&mut self) {
-        self.saver = None;
+        (self.saver, self.reader, self.lookups, self.fetches) = Default::default();
     }
 
     pub(super) fn load(

@@ -64,6 +64,8 @@ pub(crate) struct Running {
     /// The last epoch whose checkpoint saves some of that.
     last_repair: Epoch,
     first_epoch: Epoch,
+    /// Until then the first epoch waits for the calls that have gathered since the last view's last.
+    backlog_due: Duration,
     screening: Screening,
     pub(crate) recorder: Recorder,
     pub(crate) publisher: Publisher,
@@ -138,6 +140,7 @@ impl Running {
             keeps_what_it_owns: membership.view.has_owners_of(cx.history.home()),
             last_repair: 0,
             first_epoch: membership.epoch() + 1,
+            backlog_due: cx.now.elapsed + (2 * replay).min(start::MAX_BACKLOG_WAIT),
             reply_route: ReplyRoute::new(&membership.view, membership.me),
             membership,
             schedule,

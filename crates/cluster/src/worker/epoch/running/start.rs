@@ -20,6 +20,9 @@ const MAX_GAP_FACTOR: u32 = 4;
 /// How long a worker waits for an epoch in which to report its stored snapshot, before it
 /// starts one.
 const NEWS_DELAY: Duration = Duration::from_millis(20);
+/// The longest that a view's first epoch waits for its readers. They need one round trip, so it waits only twice as
+/// long as the recovery took, which has a step. A call that missed it would wait for a whole epoch.
+pub(super) const MAX_BACKLOG_WAIT: Duration = Duration::from_millis(20);
 
 impl Running {
     pub(super) fn next_start(&self, cx: &Context, parts: &Parts) -> Wake {
@@ -29,6 +32,9 @@ impl Running {
         {
             return None;
         }
+        if cx.now.elapsed < self.backlog_due && self.membership.input_reader.expects_backlog() {
+            return Some(self.backlog_due);
+        }
         if parts.steps.mailbox.has_begun(self.membership.view.number, self.membership.epoch() + 1) {
             return Some(cx.now.elapsed);
         }
@@ -36,6 +42,10 @@ impl Running {
         let gap =
             (self.usual_wait / 2).clamp(settings.epoch_gap, settings.epoch_gap * MAX_GAP_FACTOR);
         let gap = if self.is_hurried { settings.epoch_gap } else { gap };
+        // After a handover, calls have waited long enough.
+        let is_due =
+            self.membership.epoch() < self.first_epoch && cx.history.log().is_handed_over();
+        let gap = if is_due { Duration::ZERO } else { gap };
         let soonest = self.last_start
             + gap.max(self.schedule.least_epoch_gap(cx.history.backlog(), settings));
         let first = self.cut_writer.is_some();
@@ -163,7 +173,7 @@ impl Running {
             continues_burst: parts.carryover.size.is_spreading_burst(),
             is_full: self.admission.anyone_full,
             huge_write_bytes: Some(Admission::huge_write_bytes(cx)),
-            is_early: !self.membership.fetches.count_wait(now),
+            is_early: !parts.steps.fetches.count_wait(now),
             ..EpochInput::default()
         };
         self.membership.begin(cx, parts.steps, epoch_input, status);
