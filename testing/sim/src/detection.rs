@@ -18,6 +18,15 @@ const CLIENTS: usize = 40;
 
 /// Plays `trouble` on six workers with quick networks, and checks every promise afterwards.
 fn under_load(hosts: usize, seconds: u64, trouble: impl AsyncFnOnce(&Rc<World>) + 'static) {
+    under_load_with(hosts, seconds, false, trouble);
+}
+
+fn under_load_with(
+    hosts: usize,
+    seconds: u64,
+    has_standbys: bool,
+    trouble: impl AsyncFnOnce(&Rc<World>) + 'static,
+) {
     let configure = |world: &mut World| {
         world.config = RunConfig {
             workers: WORKERS,
@@ -30,6 +39,7 @@ fn under_load(hosts: usize, seconds: u64, trouble: impl AsyncFnOnce(&Rc<World>) 
             snapshots: Default::default(),
             work_factor: 1,
             damages_redos: false,
+            has_room: has_standbys,
             ..world.config.clone()
         };
         world.size.set(WORKERS);
@@ -155,28 +165,28 @@ fn a_spare_that_has_loaded_joins_within_five_seconds_however_slow_checkpoints_ar
 }
 
 #[test]
-fn a_worker_with_a_tenth_of_a_cpu_is_evicted_within_one_and_a_half_seconds() {
+fn a_worker_with_a_tenth_of_a_cpu_leaves_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let worker = world.live_worker(2).unwrap();
         worker.slowdown.set(10);
-        within(world, 1500, "relief", || !members(world).contains(&2)).await;
+        within(world, 1500, "leaving", || !members(world).contains(&2)).await;
         assert_eq!(members(world).len(), WORKERS - 1);
         worker.slowdown.set(1);
     });
 }
 
 #[test]
-fn a_machine_that_loses_half_of_its_time_is_relieved_within_three_seconds_and_returns() {
+fn a_machine_that_loses_half_of_its_time_is_left_out_within_three_seconds_and_returns() {
     // The first machine also writes the cuts.
     for places in [0..2, 2..4] {
-        under_load(3, 12, async move |world| {
+        under_load_with(3, 12, true, async move |world| {
             let view = || world.log.borrow().control.view_number();
             let (before, slow) = (view(), members(world)[places].to_vec());
             let slow_down = |times| {
                 slow.iter().for_each(|it| world.live_worker(*it).unwrap().slowdown.set(times));
             };
             slow_down(2);
-            within(world, 3000, "relief", || view() > before).await;
+            within(world, 3000, "the handover", || view() > before).await;
             world.sleep_random(6000..6001).await;
             let staying = members(world);
             assert!(staying.len() == 4 && slow.iter().all(|it| !staying.contains(it)));
@@ -188,11 +198,11 @@ fn a_machine_that_loses_half_of_its_time_is_relieved_within_three_seconds_and_re
 }
 
 #[test]
-fn a_worker_with_50_ms_of_delay_is_evicted_within_one_and_a_half_seconds() {
+fn a_worker_with_50_ms_of_delay_leaves_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let delay = NetworkFault::Delay(Node::Worker(2), Duration::from_millis(25));
         world.network.borrow_mut().troubles.push(delay);
-        within(world, 1500, "relief", || !members(world).contains(&2)).await;
+        within(world, 1500, "leaving", || !members(world).contains(&2)).await;
         assert_eq!(members(world).len(), WORKERS - 1);
     });
 }
