@@ -90,17 +90,8 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. Only the scrub has one so far.
 3. **A member that is cut off from the store** stayed for 22 s and more while handovers came every second, and no checkpoint completed. It is no longer made an heir, which has not been tried on real processes. The wait for its eviction still begins again whenever it enters or leaves the steps, and `detector/saves.rs` forgets a late part at each view number.
 4. **The pause.** Let shards stay with readers that stay, and let those keep their unconfirmed input. A late leader of the log should move too, since each handover reads the backlog from it.
-5. **Delete the relief.** It still serves clusters of under nine machines, and owners that answer pings but wait for a CPU. A draft is in commit 0954c94b. See below.
-6. An eviction's view makes every member an owner. On the VMs, epochs then took 263 ms for 2 s. On exactly nine machines, an eviction or a relief also ends the teams. A team that has lost a machine has uneven shares for 20 s. The owners widen only once a cut shows their load, which can take a second.
+5. [Handovers have replaced the relief](no-relief.md).
+6. An eviction's view makes every member an owner. On the VMs, epochs then took 263 ms for 2 s. On exactly nine machines, an eviction also ends the teams. A team that has lost a machine has uneven shares for 20 s. The owners widen only once a cut shows their load, which can take a second.
 7. A new copy still comes from the store, and not from a teammate. Each machine is pinged far more often than the choice needs.
 8. Two planted bugs were not found, in 550 and 250 seeds, and are left out: a keeper without memory drops the standbys that it must store, and a member follows a handover although it has saved writes ahead. Either those guards need tests, or they are not needed.
 9. In the simulator, `--handovers` still means upgrades, and these are `--owners`.
-
-### The draft without the relief
-
-It applies the one rule to every cluster with standbys. Without teams, a member must have been late for a second, and only late ones are left out. An owner's lost time counts as lateness, and is remembered while it owns nothing. The calm before a return doubles with each relapse.
-CPU probes remain only to evict a starved worker, which nothing else does where there are no standbys.
-
-193 of the coordinators' 198 tests pass on it, with six new ones in place of the relief's. Three of the five failures are in `noisy_hosts.rs`, and one each in `standbys.rs` and `zones.rs`. All five expect a relief.
-Nothing else has run, and it predates the last three fixes. Still to port are the reliefs in the simulator's `detection.rs` and `standbys.rs`, Larkspur's `zones.rs` and `client.rs`, three planted bugs, the recorded protocol and the manual.
-Two things need thought first. The relief works while the store hangs, when a member may ask for its share back. And a crowded single machine may hand over to no purpose.

@@ -1,5 +1,7 @@
 # Relieving a slow machine
 
+[Handovers have replaced this](no-relief.md).
+
 ## The problem
 
 Every step waits for every worker. One VM of twelve that lost 3.3 of its 8 cores to other tenants held the sale's p99 at 480 to 1,000 ms for minutes. On one machine, stopping one worker of twelve for 12 ms in every 18

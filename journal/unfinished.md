@@ -5,7 +5,7 @@ Each of these was merged without its changes. `git log --first-parent COMMIT` sh
 | commit | what it has | state |
 |---|---|---|
 | a7edb1ff | A variable that sets [the number of steps](three-steps.md). | For measuring. |
-| 0954c94b | Handovers in place of the relief, on clusters of any size. | [A draft](owners.md#the-draft-without-the-relief). Five tests still expect a relief. |
+| 0954c94b | A draft of handovers in place of the relief. | [Replaced](no-relief.md). |
 | b1b40853 | The crude handovers that [tested the premise](quiet-owners.md). | Replaced. |
 | fb34fbe1 | A switch for each change [on the way in and out](way-in-and-out.md). | For measuring. |
 | 3abfe7ae | One way for a gateway to space and repeat appends. | [It fails two tests](one-log.md#the-gateways-two-ways-to-append-tried-and-not-removed). |
