@@ -45,7 +45,7 @@ class Connection:
         self.native = _native.Connection(urls, token, ca, timedelta(seconds=timeout), id_lifetime)
         self.traceparent = traceparent or (lambda: None)
         self._process = os.getpid()
-        self._is_closed = False
+        self.is_closed = False
         self._tickets = itertools.count()
         self._open: _Open = {}
         # The thread does not hold `self`, so that a client that is forgotten gets closed.
@@ -143,11 +143,11 @@ class Connection:
 
     def check_end(self, follow: bool) -> None:
         """Closing also ends a stream of events, which must not then pass for a complete one."""
-        if self._is_closed and not follow:
+        if self.is_closed and not follow:
             raise ValueError("the client was closed before the end of the events")
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         self.native.close()
         if os.getpid() == self._process:
             self._thread.join()

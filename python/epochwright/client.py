@@ -17,6 +17,8 @@ from ._errors import Aborted, Rejected
 from ._index import AsyncQuery, Query
 from ._remote import Call, Remote, remote_query
 from ._rooms import AsyncRoom, Room
+from ._watches import AsyncWatch as AsyncWatch
+from ._watches import Watch as Watch
 
 E = TypeVar("E", bound=Entity)
 T = TypeVar("T")
@@ -95,22 +97,26 @@ def _read_value(text: str) -> Any:
         return msgspec.Raw(text)
 
 
-def _question(connection: Connection, call: Call, id: str | None, as_read: bool) -> _Question:
-    entity, key, function, arguments, decode_result, read_only, other_forms = call
-
+def _result_reader(call: Call) -> Callable[[str], Any]:
     def read(text: str) -> Any:
         reply = _read_undecoded(text)
         if reply.error:
             kind = Aborted if reply.outcome == "aborted" else Rejected
             raise kind(reply.error.code, reply.error.message, reply.id)
-        return decode_result(bytes(reply.result))
+        return call.decode_result(bytes(reply.result))
+
+    return read
+
+
+def _question(connection: Connection, call: Call, id: str | None, as_read: bool) -> _Question:
+    entity, key, function, arguments, _, read_only, other_forms = call
 
     def send(ticket: int) -> None:
         target, is_read = (entity, key, function), as_read or (read_only and id is None)
         forms, trace = None if id is None else other_forms, connection.traceparent()
         connection.native.call(ticket, target, arguments, forms, id, is_read, trace)
 
-    return read, send
+    return _result_reader(call), send
 
 
 class Client:
@@ -158,6 +164,10 @@ class Client:
     def read(self, entity: type[Entity] | str, key: str) -> Any:
         """Like `entity`, but every function is sent as a read, and must change nothing."""
         return Remote(entity, key, lambda call: self._call(call, None, True))
+
+    def watch(self, entity: type[Entity] | str, key: str) -> Any:
+        """Like `read`, but its methods return a `Watch` of their results as they change."""
+        return Remote(entity, key, lambda it: Watch(self._connection, it, _result_reader(it)))
 
     def queue(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """Like `entity`, but its methods return a `concurrent.futures.Future` at once."""
@@ -240,6 +250,10 @@ class AsyncClient:
     def read(self, entity: type[Entity] | str, key: str) -> Any:
         """Like `entity`, but every function is sent as a read, and must change nothing."""
         return Remote(entity, key, lambda call: self._call(call, None, True))
+
+    def watch(self, entity: type[Entity] | str, key: str) -> Any:
+        """Like `read`, but its methods return an `AsyncWatch`, for `async for`."""
+        return Remote(entity, key, lambda it: AsyncWatch(self._connection, it, _result_reader(it)))
 
     def index(self, index: Query | str) -> AsyncQuery:
         return remote_query(AsyncQuery, index, lambda call: self._call(call, None))

@@ -62,6 +62,10 @@ class Visitor:
         """
         return Remote(entity, key, lambda call: Queued(self._cluster, call, self._identity))
 
+    def watch(self, entity: type[Entity] | str, key: str) -> Any:
+        """A reference whose methods return a `Watch`. They must change nothing."""
+        return Remote(entity, key, lambda call: Watch(self._cluster, call, self._identity))
+
 
 class Kit(Visitor):
     """An empty cluster in memory, and a client of it. It takes entity types, or modules of them.
@@ -179,8 +183,8 @@ class _Cluster:
         #: The functions of the calls that have not run yet, by ticket.
         self._waiting: dict[int, str] = {}
 
-    def submit(self, call: Call, identity: _Identity) -> int:
-        parts = (call.entity, call.key, call.function, call.arguments, identity)
+    def submit(self, call: Call, identity: _Identity, as_read: bool) -> int:
+        parts = (call.entity, call.key, call.function, call.arguments, identity, as_read)
         ticket = self._native.submit(*parts)
         if isinstance(ticket, tuple):
             raise Rejected(*ticket)
@@ -224,10 +228,12 @@ class _Cluster:
 class Queued:
     """A call that was sent, and may not have run yet."""
 
-    def __init__(self, cluster: _Cluster, call: Call, identity: _Identity = None) -> None:
+    def __init__(
+        self, cluster: _Cluster, call: Call, identity: _Identity = None, as_read: bool = False
+    ) -> None:
         self._cluster = cluster
         self._call = call
-        self._ticket = cluster.submit(call, identity)
+        self._ticket = cluster.submit(call, identity, as_read)
 
     def result(self) -> Any:
         """Returns the function's result, or raises `Aborted`."""
@@ -244,6 +250,30 @@ class Queued:
     def position(self) -> tuple[int, ...]:
         """Its place in the serial order."""
         return self._cluster.finish(self._ticket)[0]
+
+
+class Watch:
+    """A function's present result, and then each newer one that differs.
+
+    It never waits: it stops while nothing has changed, and may be iterated again later.
+    """
+
+    def __init__(self, cluster: _Cluster, call: Call, identity: _Identity) -> None:
+        self._cluster = cluster
+        self._read = functools.partial(Queued, cluster, call, identity, as_read=True)
+        self._last: bytes | tuple[str, str] | None = None
+
+    def __iter__(self) -> "Watch":
+        return self
+
+    def __next__(self) -> Any:
+        __tracebackhide__ = True
+        read = self._read()
+        _, outcome = self._cluster.finish(read._ticket)
+        if outcome == self._last:
+            raise StopIteration
+        self._last = outcome
+        return read.result()
 
 
 def _types_in(given: type[Entity] | ModuleType) -> Iterator[type[Entity]]:

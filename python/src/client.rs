@@ -25,6 +25,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::events::EventReader;
+use crate::watch::WatchReader;
 
 /// A request's ticket, whether it succeeded, and the JSON of its answer or of its failure.
 type Answer = (u64, bool, String);
@@ -178,6 +179,17 @@ impl Connection {
 
     fn next_events(&self, ticket: u64, reader: &EventReader) -> PyResult<()> {
         self.ask(ticket, reader.next_batch(self.is_closed.subscribe()))
+    }
+
+    fn watch(&self, target: (String, String, String), arguments: &[u8]) -> PyResult<WatchReader> {
+        let (entity, key, function) = target;
+        let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
+        self.sender()?;
+        self.client.watch(&entity, &key, &function, arguments).map(WatchReader::new).map_err(misuse)
+    }
+
+    fn next_reply(&self, ticket: u64, reader: &WatchReader, gave_up: bool) -> PyResult<()> {
+        self.ask(ticket, reader.next_reply(gave_up, self.is_closed.subscribe()))
     }
 
     fn backlog(&self, ticket: u64, topic: String, after: Option<String>) -> PyResult<()> {

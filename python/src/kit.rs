@@ -42,7 +42,8 @@ impl MemoryCluster {
     }
 
     /// Returns the call's ticket, or why it is rejected. A visitor has a subject, unless it is anonymous, and claims.
-    #[pyo3(signature = (entity, key, function, arguments, visitor=None))]
+    #[pyo3(signature = (entity, key, function, arguments, visitor=None, as_read=false))]
+    #[allow(clippy::too_many_arguments)]
     fn submit(
         &self,
         py: Python<'_>,
@@ -51,6 +52,7 @@ impl MemoryCluster {
         function: &str,
         arguments: &[u8],
         visitor: Option<(Option<String>, Vec<u8>)>,
+        as_read: bool,
     ) -> PyResult<Either<usize>> {
         let identity = match visitor {
             None => Identity::Token,
@@ -60,7 +62,8 @@ impl MemoryCluster {
             }
         };
         let call = Call { entity, key, function, arguments };
-        Ok(py.detach(|| self.0.lock().submit_as(&identity, call)).into())
+        let submit = if as_read { Cluster::read_as } else { Cluster::submit_as };
+        Ok(py.detach(|| submit(&mut self.0.lock(), &identity, call)).into())
     }
 
     /// Returns the call's position, and its result or its abort.

@@ -47,6 +47,7 @@ mod recursion;
 mod sorted_map;
 mod stamp;
 mod tables;
+mod watch;
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -139,6 +140,7 @@ mod _native {
         sorted_map::{MapField, decode_key, encode_key},
         tables::SetTable,
         warn,
+        watch::WatchReader,
     };
 
     #[pymodule_init]

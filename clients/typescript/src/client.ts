@@ -7,6 +7,7 @@ import { Query } from "./query.js";
 import { type FinalReply, parseReply, type Reply } from "./reply.js";
 import { Token, type TokenSource } from "./token.js";
 import { TUNING } from "./tuning.js";
+import { Watches } from "./watches.js";
 
 /** Half of what a gateway allows, so that this clock may be wrong either way. */
 const USER_ID_LIFETIME = 12 * 3600 * 1000;
@@ -55,10 +56,25 @@ export type Reference<Functions> = {
     : never;
 };
 
+export interface WatchOptions {
+  /** Ends the watch, as leaving its loop does. */
+  signal?: AbortSignal;
+}
+
+/** One entity, with a method for each of its functions that gives that function's results as they change. */
+export type WatchReference<Functions> = {
+  [Name in keyof Functions]: Functions[Name] extends { args: infer Args; result: infer Result }
+    ? Record<string, never> extends Args
+      ? (args?: Args, options?: WatchOptions) => AsyncGenerator<Result>
+      : (args: Args, options?: WatchOptions) => AsyncGenerator<Result>
+    : never;
+};
+
 /** A connection to one cluster. Concurrent calls share batches, so make one client and share it. */
 export class Client<Functions = Untyped> {
   readonly #gateways: Gateways;
   readonly #batcher: Batcher;
+  readonly #watches: Watches;
   readonly #readOnly: Set<string>;
   readonly #timeout: number;
   readonly #idLifetime: number | undefined;
@@ -69,6 +85,7 @@ export class Client<Functions = Untyped> {
     const token = new Token(options.token);
     this.#gateways = new Gateways([options.gateways].flat(), token, options.fetch);
     this.#batcher = new Batcher(this.#gateways);
+    this.#watches = new Watches(this.#gateways);
     this.#readOnly = new Set(options.application?.readOnly);
     this.#timeout = options.timeoutMs ?? 30_000;
     this.#idLifetime = options.idLifetimeMs ?? (token.isOfUser ? USER_ID_LIFETIME : undefined);
@@ -85,11 +102,35 @@ export class Client<Functions = Untyped> {
       this.#readOnly.has(`${type}.${name}`) && options?.id === undefined
         ? this.read(type, key, name, args, options)
         : this.call(type, key, name, args, options);
-    // `await` and `JSON.stringify` look for these on any object, and must not make a call.
-    const isFunction = (name: string | symbol): name is string =>
-      typeof name === "string" && name !== "then" && name !== "toJSON";
-    const get = (_: object, name: string | symbol) => (isFunction(name) ? method(name) : undefined);
-    return new Proxy({}, { get }) as Reference<Functions[Type]>;
+    return withMethods(method) as Reference<Functions[Type]>;
+  }
+
+  /**
+   * Returns a reference whose functions give their present result, and then each newer one that differs.
+   * A slow loop skips results. Each shows all of this client's calls that had been answered when it was
+   * asked for. An abort throws {@link Aborted}, and ends the watch.
+   */
+  watch<Type extends keyof Functions & string>(
+    type: Type,
+    key: string,
+  ): WatchReference<Functions[Type]> {
+    const method = (name: string) => (args?: object, options?: WatchOptions) =>
+      resultsOf(this.watchReplies(type, key, name, args, options));
+    return withMethods(method) as WatchReference<Functions[Type]>;
+  }
+
+  /** Like {@link watch}, but gives whole replies with their positions, and goes on after an abort. */
+  watchReplies<Result = unknown>(
+    entity: string,
+    key: string,
+    name: string,
+    args: object = {},
+    { signal }: WatchOptions = {},
+  ): AsyncGenerator<FinalReply<Result>> {
+    const line = { id: randomId(), entity, key, function: name, args };
+    const read = () =>
+      this.send(entity, key, name, args, { read: true, ...(signal && { signal }) });
+    return this.#watches.watch(line, read, signal) as AsyncGenerator<FinalReply<Result>>;
   }
 
   /** Returns all of an index, as in `index("order", "by_show")`. Its pages are fetched with reads. */
@@ -133,6 +174,7 @@ export class Client<Functions = Untyped> {
     const traceparent = this.#traceparent?.();
     if (traceparent) line.traceparent = traceparent;
     const reply = await this.#batcher.send(line, timerDelay(timeoutMs ?? this.#timeout), signal);
+    if (!read) this.#watches.noteCall(reply.position);
     return reply as FinalReply<Result>;
   }
 
@@ -174,6 +216,17 @@ export class Client<Functions = Untyped> {
     for await (const { lines } of this.#gateways.send(request)) text += lines.join("");
     return parseReply(text);
   }
+}
+
+function withMethods(method: (name: string) => unknown): object {
+  // `await` and `JSON.stringify` look for these on any object, and must not make a call.
+  const isFunction = (name: string | symbol): name is string =>
+    typeof name === "string" && name !== "then" && name !== "toJSON";
+  return new Proxy({}, { get: (_, name) => (isFunction(name) ? method(name) : undefined) });
+}
+
+async function* resultsOf(replies: AsyncIterable<FinalReply>): AsyncGenerator<unknown> {
+  for await (const reply of replies) yield resultOf(reply);
 }
 
 function resultOf<Result>(reply: FinalReply<Result>): Result {

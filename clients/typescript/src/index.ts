@@ -1,4 +1,11 @@
-export type { Application, CallOptions, ClientOptions, Reference } from "./client.js";
+export type {
+  Application,
+  CallOptions,
+  ClientOptions,
+  Reference,
+  WatchOptions,
+  WatchReference,
+} from "./client.js";
 export { Client } from "./client.js";
 export { Aborted, EpochwrightError, OutcomeUnknown, Rejected, Unavailable } from "./errors.js";
 export type { Event, EventOptions } from "./events.js";

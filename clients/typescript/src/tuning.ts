@@ -14,6 +14,10 @@ export const TUNING = {
   lateReply: 150,
   /** The same for an event stream, which has a heartbeat twice a second. */
   lateEvent: 2000,
+  /** The same for watches, which have a heartbeat every five seconds. */
+  lateWatch: 6000,
+  /** A watch's value that is older than one of the client's calls is usually replaced within this time. */
+  watchReplacement: 50,
   /** A gateway is silent if its health check takes this much longer than another gateway's. */
   healthMargin: 100,
   /** Sending a call twice is safe, so the first attempt is given up early. */

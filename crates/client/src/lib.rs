@@ -27,6 +27,8 @@ mod reply;
 mod token;
 mod tuning;
 mod uplink;
+mod watch;
+mod watch_stream;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -51,6 +53,7 @@ pub use crate::liveness::Liveness;
 pub use crate::reply::{Error, Outcome, Problem, Reply};
 pub use crate::token::TokenSource;
 use crate::tuning::TUNING;
+pub use crate::watch::Watch;
 
 /// The options of a [`Client`].
 #[derive(Clone)]
@@ -89,6 +92,9 @@ impl Default for Options {
 pub struct Client {
     gateways: Arc<Gateways>,
     queue: mpsc::Sender<PendingCall>,
+    watches: mpsc::UnboundedSender<watch_stream::Command>,
+    /// The highest position of any answered call.
+    last_call: Arc<parking_lot::Mutex<Option<Vec<i64>>>>,
     timeout: Duration,
     id_lifetime: Option<Duration>,
     id_prefix: Arc<str>,
@@ -116,7 +122,18 @@ impl Client {
         let gateways = Arc::new(Gateways::new(gateways, token, user_token, ca.as_deref())?);
         let (queue, queued) = mpsc::channel(TUNING.queued_calls);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
-        Ok(Self { gateways, queue, timeout, id_lifetime, id_prefix, traceparent })
+        let ((watches, commands), last_call) = (mpsc::unbounded_channel(), Arc::default());
+        tokio::spawn(watch_stream::run(commands, gateways.clone(), timeout));
+        Ok(Self {
+            gateways,
+            queue,
+            watches,
+            last_call,
+            timeout,
+            id_lifetime,
+            id_prefix,
+            traceparent,
+        })
     }
 
     /// What this client's request IDs must start with. It is empty unless the token is confined to a
@@ -145,6 +162,18 @@ impl Client {
         arguments: impl Serialize,
     ) -> Result<T, Error> {
         self.send(Call::new(entity, key, function, &arguments)?.into_read()).await?.into_result()
+    }
+
+    /// Follows a function that changes nothing. It runs again whenever anything that it has read changes.
+    pub fn watch<T>(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: impl Serialize,
+    ) -> Result<Watch<T>, Error> {
+        self.gateways.check_process()?;
+        Ok(Watch::new(self.clone(), Call::new(entity, key, function, &arguments)?.into_read()))
     }
 
     /// Creates a call with a new request ID, which has the lifetime set in the [`Options`].
@@ -177,6 +206,12 @@ impl Client {
             answered.await.ok()
         };
         let reply = timeout(self.timeout, reply).await.ok().flatten();
+        if let Some(Ok(Reply { position, .. })) = reply.as_ref().filter(|_| !is_read) {
+            let mut last = self.last_call.lock();
+            if *position > *last {
+                last.clone_from(position);
+            }
+        }
         reply.unwrap_or_else(|| {
             let cause = self.gateways.last_error();
             Err(if is_read { Error::Unreachable(cause) } else { Error::Unknown { id, cause } })

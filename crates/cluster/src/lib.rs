@@ -18,6 +18,7 @@ mod health;
 mod held_replies;
 mod messages;
 pub mod overload;
+pub mod shared_reads;
 pub mod time;
 mod tuning;
 pub mod worker;

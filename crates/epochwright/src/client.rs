@@ -23,6 +23,9 @@ pub trait Entities {
     /// may be run again.
     fn entity_with_id<E: Functions>(&self, key: &str, id: &str) -> E::Ref<Remote>;
 
+    /// A typed reference whose methods return a [`Watch`] of their results. They must change nothing.
+    fn watch_entity<E: Functions>(&self, key: &str) -> E::Ref<Watched>;
+
     /// All of an index. Its pages are fetched with reads.
     fn index<E: Entity>(&self, index: Index<E>) -> Query<'static, Client, E>;
 
@@ -64,6 +67,35 @@ impl Entities for Client {
     fn entity_with_id<E: Functions>(&self, key: &str, id: &str) -> E::Ref<Remote> {
         E::reference(Remote { client: self.clone(), key: key.into(), id: Some(id.into()) })
     }
+
+    fn watch_entity<E: Functions>(&self, key: &str) -> E::Ref<Watched> {
+        E::reference(Watched { client: self.clone(), key: key.into() })
+    }
+}
+
+/// The route of a client's typed watches.
+#[derive(Clone)]
+pub struct Watched {
+    client: Client,
+    key: String,
+}
+
+impl Route for Watched {
+    type Reply<T> = Result<Watch<T>, Error>;
+    type Arguments = Unchecked;
+    type Result = Unchecked;
+
+    fn call<E: Functions, T>(&self, function: usize, arguments: &[u8]) -> Self::Reply<T> {
+        self.client.watch(E::NAME, &self.key, E::DECLARATIONS[function].name, as_json(arguments))
+    }
+
+    fn refuse<T>(&self, problem: String) -> Self::Reply<T> {
+        Err(Error::Usage(problem))
+    }
+}
+
+fn as_json(arguments: &[u8]) -> &serde_json::value::RawValue {
+    serde_json::from_slice(arguments).expect("a typed reference writes JSON")
 }
 
 /// The route from a client's typed reference to its entity.
@@ -84,10 +116,8 @@ impl Route for Remote {
         function: usize,
         arguments: &[u8],
     ) -> Self::Reply<T> {
-        let arguments: &serde_json::value::RawValue =
-            serde_json::from_slice(arguments).expect("a typed reference writes JSON");
         let Declaration { name, read_only, .. } = E::DECLARATIONS[function];
-        let call = self.client.prepare(E::NAME, &self.key, name, &arguments);
+        let call = self.client.prepare(E::NAME, &self.key, name, &as_json(arguments));
         let (client, id) = (self.client.clone(), self.id.clone());
         Box::pin(async move {
             let call = match id {

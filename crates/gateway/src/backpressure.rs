@@ -169,6 +169,8 @@ pub(crate) struct Backpressure {
     pub(crate) unread_bytes: Shares,
     /// The share of that for replies which wait for their cuts.
     pub(crate) held_bytes: Budget,
+    /// The memory of watches, without their values.
+    pub(crate) watch_bytes: Shares,
     pub(crate) throttle: Throttle,
     /// Whether a worker recently reported that its partitions do not fit in its memory.
     pub(crate) out_of_memory: AtomicBool,
@@ -188,6 +190,7 @@ impl Backpressure {
             unparsed_lines: Budget::default(),
             held_bytes: unread_bytes.new_share(),
             unread_bytes,
+            watch_bytes: Shares::default(),
             throttle: Throttle::new(now),
             out_of_memory: AtomicBool::new(false),
             has_long_paused: AtomicBool::new(false),

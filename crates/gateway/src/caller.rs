@@ -25,6 +25,8 @@ pub(crate) struct Caller {
     pub(crate) token: Token,
     /// `None` for the cluster's own tokens.
     pub(crate) person: Option<Person>,
+    /// Functions take it for anonymous, since its reply is for anyone.
+    pub(crate) is_hidden: bool,
 }
 
 /// One of the public.
@@ -37,12 +39,18 @@ pub(crate) enum Person {
 
 impl Caller {
     pub(crate) fn user(user: Arc<User>) -> Self {
-        Self { grant: None, only_calls: true, token: USERS, person: Some(Person::User(user)) }
+        Self {
+            grant: None,
+            only_calls: true,
+            token: USERS,
+            person: Some(Person::User(user)),
+            is_hidden: false,
+        }
     }
 
     pub(crate) fn anonymous(allowance: Arc<Allowance>) -> Self {
         let person = Some(Person::Anonymous(allowance));
-        Self { grant: None, only_calls: true, token: ANONYMOUS, person }
+        Self { grant: None, only_calls: true, token: ANONYMOUS, person, is_hidden: false }
     }
 
     pub(crate) fn is_public(&self) -> bool {
@@ -63,6 +71,7 @@ impl Caller {
     /// What functions see of it.
     pub(crate) fn in_call(&self) -> engine::Caller<'_> {
         match &self.person {
+            _ if self.is_hidden => engine::Caller::Anonymous,
             None => engine::Caller::Token,
             Some(Person::Anonymous(_)) => engine::Caller::Anonymous,
             Some(Person::User(user)) => engine::Caller::User(&user.subject),
@@ -80,7 +89,6 @@ impl Caller {
     }
 
     /// The watches count against it until the result is dropped.
-    #[allow(dead_code)]
     pub(crate) fn admit_watches(&self, count: usize) -> Result<Option<WatchPermit>, Refusal> {
         self.allowance().map(|allowance| allowance.admit_watches(count)).transpose()
     }
@@ -90,7 +98,6 @@ impl Caller {
     }
 
     /// Ends when a user's token expires or its key is withdrawn, and never for anyone else.
-    #[allow(dead_code)]
     pub(crate) fn ended(&self) -> impl Future<Output = ()> + Send + use<> {
         let user = self.as_user().cloned();
         async move {

@@ -511,7 +511,7 @@ impl InFlight {
 /// The result, or the longer part of the error, if it is large.
 pub(crate) fn large_part(answer: Answer<'_>) -> Option<&[u8]> {
     let part = match answer {
-        Answer::Committed { result, .. } => result,
+        Answer::Committed { result, .. } | Answer::Sourced { answer: result, .. } => result,
         Answer::Aborted { code, message, .. } => {
             max_by_key(code, message, |it| it.len()).as_bytes()
         }

@@ -13,7 +13,8 @@
 //! into records, appends the records, and turns the workers' replies into response text. Threads
 //! exchange whole submissions, never single calls.
 //!
-//! Reads are validated and packed in the same way, but then go straight to the workers (`reads`).
+//! Reads are validated and packed in the same way, but then go straight to the workers (`reads`). The task that
+//! sends them also runs watches, whose values go back to the connections' threads (`watches`).
 //! Topics of events are served from the log (`events`).
 //!
 //! Invariants:
@@ -59,6 +60,7 @@ mod throttle;
 mod traces;
 mod tuning;
 mod validate;
+mod watches;
 
 use std::future::pending;
 use std::sync::Arc;
@@ -128,7 +130,11 @@ async fn serve_on(
     tasks.spawn(metrics.functions.clone().turn_windows());
     let (has_seen_version, version) = (Arc::default(), version_hash(application.version()));
     tasks.spawn(control::await_version(control.clone(), version, Arc::clone(&has_seen_version)));
+    let (command_watches, watch_commands) = mpsc::unbounded_channel();
+    let mut publisher = watches::Publisher::new(command_watches);
     let frontends = Vec::from_iter(threads.into_iter().map(|thread| {
+        let (watches, work) = publisher.add_hub();
+        tasks.spawn_on(work, &thread);
         let (batcher, work) = http::Batcher::open(backpressure.clone(), submit.clone(), false);
         tasks.spawn_on(work, &thread);
         let (read_batcher, work) =
@@ -149,6 +155,7 @@ async fn serve_on(
             submit: submit.clone(),
             read_batcher,
             submit_reads: submit_reads.clone(),
+            watches,
         };
         (thread, Arc::new(frontend))
     }));
@@ -158,18 +165,22 @@ async fn serve_on(
         _ = drained.send(());
         pending().await
     });
+    let log_for_reads = Arc::new(std::sync::OnceLock::new());
     let reader = reads::Reads {
+        log: log_for_reads.clone(),
+        publisher,
         application: application.clone(),
         metrics: metrics.clone(),
         workers: workers.clone(),
         control: control.clone(),
         held: Held::new(backpressure.held_bytes.clone()),
     };
-    tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
+    tasks.spawn_on(reader.run(reads, watch_commands, view.clone()), &read_thread);
     let log = tokio::select! {
         log = dispatch::refuse_until(log, &mut submissions, &metrics) => log,
         _ = &mut is_drained => return,
     };
+    log_for_reads.get_or_init(|| log.clone());
     events.log.get_or_init(|| log.clone());
     browser.log.get_or_init(|| log.clone());
 

@@ -33,6 +33,8 @@ pub(crate) struct Metrics {
     pub(crate) appended_bytes: Counter,
     resent_calls: Labelled,
     pub(crate) failed_appends: Counter,
+    pub(crate) read_runs: Counter,
+    pub(crate) watchers: Gauge,
     pub(crate) append_seconds: Histogram,
     pub(crate) submission_seconds: Histogram,
     pub(crate) stages: Histograms,
@@ -51,6 +53,8 @@ impl Metrics {
             appended_bytes: Counter::default(),
             resent_calls: Labelled::default(),
             failed_appends: Counter::default(),
+            read_runs: Counter::default(),
+            watchers: Gauge::default(),
             append_seconds: seconds(),
             submission_seconds: seconds(),
             stages: Histograms::new(),
@@ -123,12 +127,14 @@ impl Metrics {
             "Calls queued for the log again, by reason",
             self.resent_calls.clone(),
         );
+        gateway.register("watchers", "Clients' open watches", self.watchers.clone());
         gateway.register("stage_seconds", "Call latency, by stage", self.stages.clone());
         gateway.register("function_seconds", "Call latency, by function", self.functions.clone());
         for (name, help, counter) in [
             ("appended_calls", "Calls sent to the log, including resends", &self.appended_calls),
             ("appended_bytes", "Bytes sent to the log", &self.appended_bytes),
             ("append_failures", "Appends whose outcome is unknown", &self.failed_appends),
+            ("read_runs", "Runs that reads and watches have asked of workers", &self.read_runs),
             ("events_sent", "Events sent to readers", &events.sent),
         ] {
             gateway.register(name, help, counter.clone());

@@ -31,7 +31,15 @@ pub fn openapi(application: &dyn Application) -> String {
             document["paths"][format!("/v1/call/{entity}/{{key}}/{name}")] =
                 json!({"post": marked(operation(function, signature), marks, false)});
             if signature.read_only || marks.contains(&Allow::Anyone) {
-                document["paths"][format!("/v1/read/{entity}/{{key}}/{name}")] = json!({"post": marked(as_read(operation(function, signature), function), marks, true)});
+                let read = marked(as_read(operation(function, signature), function), marks, true);
+                let path = format!("{entity}/{{key}}/{name}");
+                document["paths"][format!("/v1/watch/{path}")] =
+                    json!({"get": as_watch(read.clone(), function)});
+                let path = &mut document["paths"][format!("/v1/read/{path}")];
+                if marks.contains(&Allow::Anyone) {
+                    path["get"] = as_get(read.clone(), "cached", function);
+                }
+                path["post"] = read;
             }
         }
     }
@@ -84,6 +92,27 @@ fn as_read(mut operation: Value, Function { entity, name, .. }: &Function) -> Va
     operation["responses"]["200"]["description"] =
         "The result, as of the position. Nothing was logged or stored.".into();
     operation
+}
+
+/// Moves a read's arguments to the query.
+fn as_get(mut read: Value, kind: &str, Function { entity, name, .. }: &Function) -> Value {
+    let body = read.as_object_mut().and_then(|it| it.remove("requestBody")).unwrap_or_default();
+    let arguments = json!({"name": "args", "in": "query", "content": body["content"]});
+    read["parameters"] = json!([read["parameters"][0], arguments]);
+    read["operationId"] = format!("{kind}.{entity}.{name}").into();
+    read["responses"]["200"]["content"]["application/json"]["schema"]["title"] =
+        format!("{kind}.{entity}.{name}.reply").into();
+    read
+}
+
+fn as_watch(read: Value, function: &Function) -> Value {
+    let mut watch = as_get(read, "watch", function);
+    watch["responses"].as_object_mut().map(|responses| responses.remove("409"));
+    watch["responses"]["200"] = json!({
+        "description": "Server-sent events. Each `data:` is a reply of the read, as its result changes.",
+        "content": {"text/event-stream": {"schema": {"type": "string", "format": "binary"}}},
+    });
+    watch
 }
 
 fn operation(Function { entity, name, .. }: &Function, signature: &Signature) -> Value {

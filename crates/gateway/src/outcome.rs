@@ -190,7 +190,6 @@ impl Refusal {
     }
 
     pub(crate) fn write(&self, id: Option<&str>, out: &mut Vec<u8>) -> StatusCode {
-        let id = id.filter(|id| id.len() <= REPEATED_ID_BYTES);
         write_opening(id, Outcome::of(self.status), out);
         write_error(self.code, &self.message, out);
         out.extend_from_slice(b"}\n");
@@ -261,16 +260,64 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         Answer::IndexBuilding => Refusal::INDEX_BUILDING.write(id, out),
         Answer::OtherVersion => Refusal::OTHER_VERSION.write(id, out),
         Answer::Quarantined => Refusal::QUARANTINED.write(id, out),
+        // Only reads get this, and it is taken apart before.
+        Answer::Sourced { .. } => Refusal::UNAVAILABLE.write(id, out),
         Answer::Shed | Answer::Overloaded(_) => Refusal::OVERLOADED.write(id, out),
     }
 }
 
-fn write_opening(id: Option<&str>, outcome: Outcome, out: &mut Vec<u8>) {
+/// A reply that is written out once, for many clients that each have their own label.
+pub(crate) struct Unlabelled {
+    pub(crate) status: StatusCode,
+    /// With an empty label, and the blank line that ends a server-sent event.
+    text: Vec<u8>,
+}
+
+impl Unlabelled {
+    pub(crate) fn of(answer: Answer<'_>) -> Self {
+        Self::new(|out| write_answer("", answer, out))
+    }
+
+    pub(crate) fn of_refusal(refusal: &Refusal) -> Self {
+        Self::new(|out| refusal.write(Some(""), out))
+    }
+
+    fn new(write: impl FnOnce(&mut Vec<u8>) -> StatusCode) -> Self {
+        let mut text = Vec::new();
+        let status = write(&mut text);
+        text.push(b'\n');
+        text.shrink_to_fit();
+        Self { status, text }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    /// What follows the [label](write_label) in an event.
+    pub(crate) fn rest(&self) -> &[u8] {
+        &self.text[r#"{"id":"""#.len()..]
+    }
+
+    /// Writes it as a line.
+    pub(crate) fn write(&self, label: &str, out: &mut Vec<u8>) -> StatusCode {
+        write_label(Some(label), out);
+        out.extend_from_slice(&self.rest()[..self.rest().len() - 1]);
+        self.status
+    }
+}
+
+/// Writes the start of a reply, up to the end of its ID.
+pub(crate) fn write_label(id: Option<&str>, out: &mut Vec<u8>) {
     out.extend_from_slice(b"{\"id\":");
-    match id {
+    match id.filter(|id| id.len() <= REPEATED_ID_BYTES) {
         Some(id) => write_string(id, out),
         None => out.extend_from_slice(b"null"),
     }
+}
+
+fn write_opening(id: Option<&str>, outcome: Outcome, out: &mut Vec<u8>) {
+    write_label(id, out);
     out.extend_from_slice(b",\"outcome\":\"");
     out.extend_from_slice(outcome.name().as_bytes());
     out.push(b'"');

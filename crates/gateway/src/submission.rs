@@ -135,6 +135,10 @@ impl Calls {
         self.entries.len()
     }
 
+    pub(crate) fn ids(&self) -> impl Iterator<Item = &str> {
+        self.entries.iter().map(|entry| entry.id(&self.text))
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.len() == TUNING.append.submission_calls
             || self.text_bytes() >= TUNING.append.submission_bytes

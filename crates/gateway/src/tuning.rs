@@ -14,6 +14,7 @@ pub(crate) struct Tuning {
     pub(crate) replies: RepliesTuning,
     pub(crate) links: LinksTuning,
     pub(crate) events: EventsTuning,
+    pub(crate) watches: WatchesTuning,
     pub(crate) functions: FunctionsTuning,
     #[cfg(feature = "otlp")]
     pub(crate) traces: TracesTuning,
@@ -288,7 +289,29 @@ pub(crate) struct EventsTuning {
     pub(crate) max_failures: u32,
 }
 
+/// The streams of watches.
+pub(crate) struct WatchesTuning {
+    /// Bounds the memory of one token's watches.
+    pub(crate) bytes: usize,
+    /// What one is charged besides its call's text, which is enough if it shares its runs with no other.
+    pub(crate) bytes_per_watcher: usize,
+    /// So many write between two turns of a thread's other connections, which takes about 0.2 ms.
+    pub(crate) streams_at_once: usize,
+    /// The least time between a stream's turns to write. Values that come meanwhile share a write.
+    pub(crate) rest: Duration,
+    /// How often a stream gets a comment. Only a write shows that its client has gone, and clients take a
+    /// long silence for a dead connection.
+    pub(crate) heartbeat: Duration,
+}
+
 pub(crate) const TUNING: Tuning = Tuning {
+    watches: WatchesTuning {
+        bytes: 1 << 30,
+        bytes_per_watcher: 1 << 10,
+        streams_at_once: 16,
+        rest: Duration::from_millis(100),
+        heartbeat: Duration::from_secs(5),
+    },
     functions: FunctionsTuning {
         window: Duration::from_secs(30),
         slow_call: Duration::from_secs(1),

@@ -45,7 +45,8 @@ pub(crate) fn bare_copy(whole: &[u8]) -> Option<Bytes> {
     split(whole).map(|(record, _)| Bytes::copy_from_slice(record))
 }
 
-/// It is empty if the record has none.
-pub(crate) fn attachment_of(whole: &Bytes) -> Bytes {
-    split(whole).map(|(_, attachment)| whole.slice_ref(attachment)).unwrap_or_default()
+/// The reverse of [`attach`]: the record, and its attachment, which may be empty.
+pub fn detach(whole: &Bytes) -> (Bytes, Bytes) {
+    let (record, attachment) = split(whole).unwrap_or((whole, &[]));
+    (whole.slice_ref(record), whole.slice_ref(attachment))
 }

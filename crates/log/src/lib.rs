@@ -29,7 +29,7 @@ use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, KafkaAddress, LogAddress, connect, connect_over};
-pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
+pub use attachment::{ATTACHMENT_HEADER_BYTES, attach, detach};
 #[cfg(feature = "kafka")]
 pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
 pub use moving::{Filler, Move};
@@ -179,10 +179,14 @@ pub trait Log: Send + Sync {
     }
 
     /// A control record may be made by [`attach`], and `read` then leaves out its attachment. This is like `read`
-    /// of the control log, with each record's attachment in its place. That may be empty.
+    /// of the control log, but leaves it in, for [`detach`].
+    fn read_whole(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.read(Stream::Control, from)
+    }
+
+    /// The same with only each record's attachment, which may be empty.
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        let emptied = |record| Record { bytes: Bytes::new(), ..record };
-        self.read(Stream::Control, from).map_ok(emptied).boxed()
+        self.read_whole(from).map_ok(|it| Record { bytes: detach(&it.bytes).1, ..it }).boxed()
     }
 
     /// Advice: keep so many connections open, so that new readers and first appends need not wait for one.

@@ -161,7 +161,9 @@ impl World {
         for reply in Reply::read_all(replies) {
             let reply = reply.expect("a worker writes whole replies");
             self.trace(format_args!("{from:?}: {reply:?}"));
-            if reply.ticket >= reads::FIRST_TICKET {
+            if is_of_shared_run(&reply) {
+                continue;
+            } else if reply.ticket >= reads::FIRST_TICKET {
                 self.read_replied(reply).unwrap_or_else(|broken| self.fail(broken));
                 continue;
             }
@@ -181,6 +183,7 @@ impl World {
                 Answer::TimeStandsStill => "replies: time stands still",
                 Answer::IndexBuilding => "replies: index building",
                 Answer::OtherVersion => "replies: other version",
+                Answer::Sourced { .. } => "replies: with sources",
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
             });
@@ -195,6 +198,8 @@ impl World {
 
     /// Takes the replies that a client's gateway has released.
     pub(crate) fn pass_to_clients(&self, replies: &[u8]) {
+        let shared = Reply::read_all(replies).flatten().filter(is_of_shared_run);
+        shared.for_each(|reply| self.pass_to_watchers(reply));
         for reply in Reply::read_all(replies).flatten().filter(|it| it.ticket < reads::FIRST_TICKET)
         {
             let dropped = [
@@ -226,4 +231,9 @@ impl World {
             _ => ClientRequest { id, call },
         }
     }
+}
+
+/// Only those of [`watches`](mod@crate::watches) have a client.
+fn is_of_shared_run(reply: &Reply<'_>) -> bool {
+    reply.ticket >> epochwright_engine::Client::TICKET_SHIFT != 0
 }

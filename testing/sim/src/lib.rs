@@ -53,6 +53,7 @@ mod streams;
 mod time;
 mod timers;
 mod upgrade;
+mod watches;
 mod worker;
 mod world;
 
@@ -90,6 +91,7 @@ pub use crate::streams::streams;
 pub use crate::time::full_stops;
 pub use crate::timers::timers;
 pub use crate::upgrade::handovers;
+pub use crate::watches::watches;
 use crate::world::World;
 use epochwright_engine::testing::RandomApplication;
 

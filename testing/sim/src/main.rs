@@ -118,6 +118,9 @@ struct Kind {
     /// Stop all machines, and start one first, often with a wrong clock. `--mixed` leaves this out too
     #[arg(long)]
     full_stops: bool,
+    /// Add watches and shared reads. `--mixed` leaves this out too
+    #[arg(long)]
+    watches: bool,
 }
 
 impl Kind {
@@ -146,6 +149,7 @@ impl Kind {
             Self { jobs: true, .. } => epochwright_sim::jobs,
             Self { indexes: true, .. } => epochwright_sim::indexes,
             Self { full_stops: true, .. } => epochwright_sim::full_stops,
+            Self { watches: true, .. } => epochwright_sim::watches,
             _ => epochwright_sim::run,
         }
     }

@@ -23,18 +23,29 @@ pub(crate) const FIRST_TICKET: u64 = 1 << 40;
 
 /// One attempt at a read.
 pub(crate) struct Read {
-    call: OwnedCall,
+    pub(crate) call: OwnedCall,
     /// The highest position that any reply had had when it was sent.
     pub(crate) known: Option<Position>,
     /// The encoded reply, with the last accepted epoch when it was released.
     pub(crate) reply: Option<(Vec<u8>, Epoch)>,
+    /// A watcher still had that reply after these epochs, so it must be right after one of them.
+    pub(crate) still_holds: Option<std::ops::RangeInclusive<Epoch>>,
 }
 
 impl Read {
+    pub(crate) fn new(
+        call: OwnedCall,
+        known: Option<Position>,
+        reply: Option<(Vec<u8>, Epoch)>,
+    ) -> Self {
+        Self { call, known, reply, still_holds: None }
+    }
+
     /// The epochs after which it may have run, if it has a final reply.
     pub(crate) fn epochs(&self) -> Option<std::ops::RangeInclusive<Epoch>> {
         let (reply, accepted) = self.reply.as_ref()?;
         Some(match decode(reply) {
+            _ if let Some(epochs) = &self.still_holds => epochs.clone(),
             Answer::Committed { position, .. } | Answer::Aborted { position, .. } => {
                 position.epoch..=position.epoch
             }
@@ -82,7 +93,7 @@ impl World {
         let mut batch = BatchWriter::new(GatewayId(gateway as u64));
         for (ticket, call) in (FIRST_TICKET + first as u64..).zip(calls) {
             batch.push(&Request { ticket, id: "", action: Action::Run(call.borrow()) });
-            checker.reads.push(Read { call: call.clone(), known, reply: None });
+            checker.reads.push(Read::new(call.clone(), known, None));
         }
         let view = if self.one_in(4) { self.log.borrow().control.view_number() } else { 0 };
         let reads = ReadBatch::decode(ReadBatch::encode(view, batch.finish()));

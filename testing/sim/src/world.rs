@@ -40,6 +40,7 @@ pub(crate) struct World {
     pub(crate) objects: Arc<Objects>,
     pub(crate) checker: RefCell<Checker>,
     pub(crate) gateways: RefCell<Gateways>,
+    pub(crate) watching: crate::watches::WatchingGateways,
     /// How many workers the operator wants.
     pub(crate) size: Cell<usize>,
     /// The last process on each machine, which may be dead.
@@ -119,6 +120,7 @@ impl World {
             objects: Arc::default(),
             checker: RefCell::default(),
             gateways: RefCell::default(),
+            watching: RefCell::default(),
             workers: RefCell::default(),
             coordinators: RefCell::default(),
             secrets,

@@ -507,3 +507,26 @@ fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
     assert!(survey.counts["saves ahead"] >= 270, "{:#?}", survey.counts);
 }
+
+fn keep_the_promises_of_watches(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::watches, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_keep_the_promises_of_watches() {
+    let counts = keep_the_promises_of_watches(0..24);
+    for case in ["later values", "answers that were shared", "values that stayed current"] {
+        assert!(counts[&*format!("watches: {case}")] >= 100, "{case}: {counts:#?}");
+    }
+}
+
+#[test]
+#[ignore = "slow: three hundred clusters"]
+fn many_seeds_keep_the_promises_of_watches() {
+    let counts = keep_the_promises_of_watches(24..324);
+    for case in ["outputs that were trimmed", "cuts with unknown changes", "last values"] {
+        assert!(counts[&*format!("watches: {case}")] >= 5, "{case}: {counts:#?}");
+    }
+}

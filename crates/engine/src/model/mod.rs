@@ -38,6 +38,7 @@ pub(crate) mod schema;
 pub(crate) mod schema_history;
 pub(crate) mod secret;
 pub(crate) mod shape;
+pub(crate) mod sources;
 pub(crate) mod stamp;
 pub(crate) mod stored_entity;
 pub(crate) mod text;

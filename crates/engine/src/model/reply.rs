@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Malformed};
+use crate::{Epoch, Malformed, Sources};
 
 /// A transaction's place in the one serial order. Clients see `[epoch, rank]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +66,14 @@ pub enum Answer<'a> {
     TimeStandsStill,
     /// It was dropped without effect, because it needs an index that is still being built.
     IndexBuilding,
+    /// To a read that is watched or has looked at its caller: another answer, and what that depends on.
+    /// They are one reply, so that no gateway can get the one without the other.
+    Sourced {
+        #[serde(borrow)]
+        sources: Sources<'a>,
+        #[serde(with = "serde_bytes")]
+        answer: &'a [u8],
+    },
 }
 
 /// The code of a call that hung or killed workers.
@@ -79,6 +87,20 @@ impl<'a> Answer<'a> {
     pub(crate) fn committed(position: Position, result: &'a [u8]) -> Self {
         let result = result.strip_suffix(&[crate::ONLY_FOR_CLIENTS]).unwrap_or(result);
         Self::Committed { position, result }
+    }
+
+    /// Takes a read's answer apart, if it has sources.
+    pub fn without_sources(self) -> Result<(Self, Option<Sources<'a>>), Malformed> {
+        let Self::Sourced { sources, answer } = self else { return Ok((self, None)) };
+        match postcard::from_bytes(answer) {
+            Ok(Self::Sourced { .. }) | Err(_) => Err(Malformed("answer to a read")),
+            Ok(answer) => Ok((answer, Some(sources))),
+        }
+    }
+
+    /// Whether the function was stopped or never ran, so that nobody knows what it would have looked at.
+    pub fn is_set_aside(self) -> bool {
+        matches!(self, Self::Aborted { code: SET_ASIDE, .. })
     }
 
     /// Decodes the answer that the engine has given to a finished transaction.

@@ -82,6 +82,8 @@ pub struct Request<'a> {
 impl Request<'_> {
     /// A gateway sets this bit in the ticket of a call that it traces, to get its functions' spans.
     pub const TRACED: u64 = 1 << 62;
+    /// It sets this one in the ticket of a read that it watches, to get the read's [`Sources`](crate::Sources).
+    pub const WATCHED: u64 = 1 << 63;
 }
 
 /// What a request asks of the owner of its ID.

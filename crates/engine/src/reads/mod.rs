@@ -33,6 +33,7 @@ mod messages;
 mod read;
 mod reports;
 mod router;
+mod sources;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -45,6 +46,7 @@ use self::messages::{Message, ReadId};
 use self::read::{Read, Snapshot, Step};
 use self::reports::ReadReports;
 pub use self::router::Router;
+use self::sources::RunSources;
 use self::versions::Versions;
 use crate::commit::{Budget, BudgetKey};
 use crate::model::encoding::read_all;
@@ -170,6 +172,8 @@ impl Reads {
         refusal: impl Fn(usize) -> Option<Refusal>,
         cx: &mut Context,
     ) {
+        // Earlier reads get the budget first.
+        self.resume(cx);
         self.budget.resume(cx.runner.monitor.elapsed());
         let (gateway, mut some) =
             (batch.gateway(), Vec::with_capacity(TUNING.state.prefetch_batch));
@@ -251,6 +255,11 @@ impl Reads {
         let holds_epoch = self.hold.read == Some(read.id());
         match if holds_epoch { Ok(()) } else { self.budget.admit(budget_key, None) } {
             Ok(()) => read.queued_since = None,
+            // To shed a read that has begun would waste its runs and its copies.
+            Err(_) if read.snapshot.is_some() && !read.is_hopeless(cx.runner.monitor.elapsed()) => {
+                self.postponed.push(read.id());
+                return self.keep(read);
+            }
             Err(cause) => {
                 // A longer queue would fill with reads that their gateways have given up.
                 let now = cx.runner.monitor.elapsed();
@@ -296,41 +305,31 @@ impl Reads {
             && read.count_fetch()
             && (cx.runner)
                 .with(time, &mut self.guesses, |it| read.has_unstable_keys(it, own, cx.state));
-        match (step, cx.runner.discard(run)) {
-            _ if is_unstable => {
-                let crate::Abort { code, message } = &crate::run::unstable_keys();
-                self.answer(read.waiter, &Answer::Aborted { position, code, message });
+        let (sources, outcome) = (RunSources::of(&run, read.waiter), cx.runner.discard(run));
+        let unstable_keys = is_unstable.then(crate::run::unstable_keys);
+        let answer = match (step, &outcome) {
+            _ if let Some(crate::Abort { code, message }) = &unstable_keys => {
+                Answer::Aborted { position, code, message }
             }
-            (Step::Fetch, _) => self.keep(read),
-            (Step::Restart, _) if !read.is_hopeless(now) => self.keep(read.restarted()),
-            (Step::Restart | Step::Shed, _) | (Step::Finish, None) => {
-                self.answer(read.waiter, &Answer::Shed)
-            }
-            (Step::Finish, Some(Ok(_))) if writes => self.answer(read.waiter, &Answer::NotReadOnly),
-            // A function that is declared read-only may have found that out by itself.
-            (Step::Finish, Some(Err(abort))) if abort.code == "not_read_only" => {
-                self.answer(read.waiter, &Answer::NotReadOnly);
-            }
-            (Step::Finish, Some(Ok(result))) => {
-                self.answer(read.waiter, &Answer::committed(position, &result));
-            }
-            (Step::Finish, Some(Err(abort)))
-                if cx.runner.is_for_other_version(&read.transaction, &abort) =>
-            {
-                self.answer(read.waiter, &Answer::OtherVersion);
-            }
-            (Step::Finish, Some(Err(abort)))
-                if snapshot.time_stands_still && abort.needs_time() =>
-            {
-                self.answer(read.waiter, &Answer::TimeStandsStill);
-            }
-            (Step::Finish, Some(Err(abort))) if abort.needs_index() => {
-                self.answer(read.waiter, &Answer::IndexBuilding);
-            }
-            (Step::Finish, Some(Err(abort))) => {
-                let (code, message) = (&*abort.code, &*abort.message);
-                self.answer(read.waiter, &Answer::Aborted { position, code, message });
-            }
+            (Step::Fetch, _) => return self.keep(read),
+            (Step::Restart, _) if !read.is_hopeless(now) => return self.keep(read.restarted()),
+            (Step::Restart | Step::Shed, _) | (Step::Finish, None) => Answer::Shed,
+            (Step::Finish, Some(Ok(_))) if writes => Answer::NotReadOnly,
+            (Step::Finish, Some(Ok(result))) => Answer::committed(position, result),
+            (Step::Finish, Some(Err(abort))) => match () {
+                // A function that is declared read-only may have found that out by itself.
+                () if abort.code == "not_read_only" => Answer::NotReadOnly,
+                () if cx.runner.is_for_other_version(&read.transaction, abort) => {
+                    Answer::OtherVersion
+                }
+                () if snapshot.time_stands_still && abort.needs_time() => Answer::TimeStandsStill,
+                () if abort.needs_index() => Answer::IndexBuilding,
+                () => Answer::Aborted { position, code: &abort.code, message: &abort.message },
+            },
+        };
+        match sources {
+            Some(sources) => self.answer(read.waiter, &sources.attach(&answer, &mut Vec::new())),
+            None => self.answer(read.waiter, &answer),
         }
     }
 
@@ -363,6 +362,7 @@ impl Reads {
         if !self.ready.is_empty() {
             self.budget.resume(cx.runner.monitor.elapsed());
         }
+        self.ready.sort_unstable();
         for id in std::mem::take(&mut self.ready) {
             self.take(id).into_iter().for_each(|read| self.advance(read, cx));
         }

@@ -81,6 +81,7 @@ pub(crate) struct Run {
     /// The bytes that it made, or wants to have fetched. Values that it only read are left out.
     pub(crate) output: usize,
     pub(crate) events: Emissions,
+    pub(crate) used_time: bool,
     pub(crate) recording: Recording,
 }
 

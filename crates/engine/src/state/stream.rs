@@ -15,11 +15,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Mark, Unmarked};
+use super::{EntryKey, Mark, Unmarked};
 use crate::model::encoding::{append, append_bytes, read_all};
 use crate::model::prefetch::prefetch_end;
 use crate::tuning::TUNING;
-use crate::{Malformed, Partition, PartitionId};
+use crate::{FieldId, Malformed, Partition, PartitionId, SourceId};
 
 const FORMAT: u8 = 1;
 
@@ -86,6 +86,30 @@ impl Writes {
     /// Each partition's part, as [`Engine::redo`](crate::Engine::redo) takes it. It reads no record.
     pub fn by_partition(&self) -> impl Iterator<Item = (PartitionId, &[u8])> {
         read_all(self.0.get(1..).unwrap_or_default())
+    }
+
+    /// Adds each entity that they change, perhaps more than once. Fails on a record of a later release.
+    pub fn list_changed(&self, changed: &mut Vec<SourceId>) -> Result<(), Malformed> {
+        let unknown = |_| Malformed("output: unknown record");
+        for (_, part) in self.by_partition() {
+            let (_, mut records): (&[u8], _) = postcard::take_from_bytes(part).map_err(unknown)?;
+            while !records.is_empty() {
+                let record;
+                (record, records) = postcard::take_from_bytes(records).map_err(unknown)?;
+                changed.push(SourceId::of(match record {
+                    Record::Row(key, _) => key,
+                    Record::Map(map) => EntryKey::in_map(map, &[]).entity,
+                    Record::Large(field, _) => &field[1..field.len() - size_of::<FieldId>()],
+                    Record::Entry(..)
+                    | Record::Events(..)
+                    | Record::Deferred(_)
+                    | Record::Seen(_)
+                    | Record::Mark(_)
+                    | Record::Unmarked(_) => continue,
+                }));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -107,24 +107,30 @@ impl Cluster {
     }
 
     pub fn submit_as(&mut self, identity: &Identity, call: Call<'_>) -> Outcome<usize> {
+        let is_read = self.read_only.contains(&(call.entity.into(), call.function.into()));
+        self.send_as(identity, call, is_read)
+    }
+
+    /// The same for a read of any function.
+    pub fn read_as(&mut self, identity: &Identity, call: Call<'_>) -> Outcome<usize> {
+        self.send_as(identity, call, true)
+    }
+
+    fn send_as(&mut self, identity: &Identity, call: Call<'_>, is_read: bool) -> Outcome<usize> {
         let mut arguments = String::new();
         identity.caller().write(&mut arguments);
-        arguments += &admit(&*self.application, identity, &call, self.is_read(call))?;
+        arguments += &admit(&*self.application, identity, &call, is_read)?;
         let call = Call { arguments: arguments.as_bytes(), ..call };
         let ticket = self.replies.len();
         self.replies.push(None);
-        let id = &ticket.to_string();
+        let id = &if is_read { String::new() } else { ticket.to_string() };
         self.enqueue(&Request { ticket: ticket as u64, id, action: Action::Run(call) });
         Ok(ticket)
     }
 
-    fn is_read(&self, call: Call<'_>) -> bool {
-        self.read_only.contains(&(call.entity.into(), call.function.into()))
-    }
-
+    /// Only a read has no ID.
     fn enqueue(&mut self, request: &Request<'_>) {
-        let is_read = request.action.call().is_some_and(|call| self.is_read(call));
-        if is_read { &mut self.reads } else { &mut self.waiting }.push(request);
+        if request.id.is_empty() { &mut self.reads } else { &mut self.waiting }.push(request);
     }
 
     /// Finishes every call that was submitted, unless this one has its reply already. Fails
@@ -205,6 +211,7 @@ impl Cluster {
         for (_, replies) in reports.iter().flat_map(|report| &report.replies) {
             for reply in Reply::read_all(replies) {
                 let Reply { ticket, answer } = reply.expect("it was just written");
+                let (answer, _) = answer.without_sources().expect("it was just written");
                 let sent = self.sent.remove(&ticket).expect("each request is answered once");
                 if answer == Answer::Shed {
                     // A client would send it again too.

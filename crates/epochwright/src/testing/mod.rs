@@ -37,6 +37,7 @@ mod jobs;
 mod routes;
 #[doc(hidden)]
 pub(crate) mod visitor;
+mod watch;
 
 use std::cell::RefCell;
 use std::process::Command;
@@ -59,6 +60,7 @@ use self::routes::{Immediate, Queue};
 use self::visitor::Identity;
 #[doc(inline)]
 pub use self::visitor::Visitor;
+pub use self::watch::Watch;
 use crate::index::Query;
 use crate::{Application, Entity, Functions, Index};
 

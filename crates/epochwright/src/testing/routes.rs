@@ -82,8 +82,7 @@ impl<'kit, T> Queued<'kit, T> {
     where
         T: DeserializeOwned,
     {
-        let json = self.kit.finish(self.ticket.clone()?).outcome?;
-        Ok(serde_json::from_slice(&json).expect("a result can be read back as its own type"))
+        decode(self.kit.finish(self.ticket.clone()?).outcome)
     }
 
     /// Runs every waiting call, and returns this one's place in the serial order, unless it was
@@ -92,4 +91,8 @@ impl<'kit, T> Queued<'kit, T> {
         let ticket = *self.ticket.as_ref().ok()?;
         Some(self.kit.finish(ticket).position)
     }
+}
+
+pub(super) fn decode<T: DeserializeOwned>(outcome: Outcome<Vec<u8>>) -> Outcome<T> {
+    Ok(serde_json::from_slice(&outcome?).expect("a result can be read back as its own type"))
 }

@@ -5,6 +5,7 @@ use epochwright_engine::{Allow, Call, Caller};
 use serde_json::Value;
 
 use super::routes::{Immediate, Queue};
+use super::watch::Watched;
 use super::{Kit, Outcome};
 use crate::Functions;
 
@@ -71,6 +72,11 @@ impl<'kit> Visitor<'kit> {
     /// As [`Kit::queue`].
     pub fn queue<E: Functions>(&self, key: &str) -> E::Ref<Queue<'kit>> {
         E::reference(self.route(key))
+    }
+
+    /// As [`Kit::watch`].
+    pub fn watch<E: Functions>(&self, key: &str) -> E::Ref<Watched<'kit>> {
+        E::reference(Watched(self.route(key)))
     }
 
     /// As [`Kit::call`].

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use epochwright_link::{
-    Acceptor, Insecure, NamedTokens, Reloaded, SecurityArgs, TokenArgs, Tokens,
+    Acceptor, Grant, Insecure, NamedTokens, Reloaded, SecurityArgs, TokenArgs, Tokens,
 };
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HeaderValue, ORIGIN};
@@ -169,12 +169,34 @@ impl Access {
 
     /// A check for a stream of events, which can outlast its token.
     pub(super) fn keeps_allowing(&self, head: &Parts, topic: String) -> impl Fn() -> bool + use<> {
+        self.keeps_granting(head, move |grant| grant.may_read(&topic))
+    }
+
+    /// The same for watches, which end at any change of their token's functions.
+    pub(super) fn keeps_functions(
+        &self,
+        head: &Parts,
+        caller: &Caller,
+    ) -> impl Fn() -> bool + use<> {
+        let first = caller.grant.clone();
+        self.keeps_granting(head, move |now| {
+            first
+                .as_ref()
+                .is_some_and(|it| (it.admin, &it.functions) == (now.admin, &now.functions))
+        })
+    }
+
+    fn keeps_granting<F: Fn(&Grant) -> bool>(
+        &self,
+        head: &Parts,
+        allows: F,
+    ) -> impl Fn() -> bool + use<F> {
         let hash = token_hash(&head.headers)
             .filter(|hash| self.tokens.iter().all(|(token, _)| token != hash));
         let named = hash.zip(self.named_tokens.clone());
         move || {
             named.as_ref().is_none_or(|(hash, tokens)| {
-                tokens.get().get(hash).is_some_and(|grant| grant.may_read(&topic))
+                tokens.get().get(hash).is_some_and(|grant| allows(grant))
             })
         }
     }
@@ -188,7 +210,7 @@ impl Access {
             }
         };
         let (only_calls, token) = (permission != Permission::Administer, Some(hash.into()));
-        Some((permission, Caller { grant, only_calls, token, person: None }))
+        Some((permission, Caller { grant, only_calls, token, ..Caller::default() }))
     }
 }
 

@@ -163,7 +163,7 @@ impl Frontend {
 
 /// The lines that are not blank, without their endings. Files that were joined may each begin with a
 /// byte order mark.
-fn split_lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(super) fn split_lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut start = 0;
     let lines = memchr::memchr_iter(b'\n', body).chain([body.len()]).map(move |end| {
         let line = &body[std::mem::replace(&mut start, end + 1)..end];

@@ -87,6 +87,10 @@ impl Deliveries {
         self.0.lock().is_active = true;
     }
 
+    pub(super) fn are_done(&self) -> bool {
+        self.0.lock().responses.is_empty()
+    }
+
     pub(super) fn take_activity(&self) -> bool {
         std::mem::take(&mut self.0.lock().is_active)
     }

@@ -8,6 +8,7 @@ mod body;
 mod cors;
 mod cross_site;
 mod delivery;
+mod endless;
 mod imports;
 mod metrics_port;
 mod open_requests;
@@ -17,6 +18,7 @@ mod routes;
 mod strangers;
 mod streams;
 mod suspects;
+mod watches;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -48,6 +50,7 @@ pub use metrics_port::MetricsPort;
 
 use self::access::Identified;
 use self::delivery::Deliveries;
+use self::endless::Endless;
 use self::open_requests::{OpenRequest, OpenRequests};
 use self::response::Response;
 use self::strangers::{Strangers, Visitor};
@@ -78,6 +81,7 @@ pub(crate) struct Frontend {
     /// The batcher and the queue for reads.
     pub(crate) read_batcher: Arc<Batcher>,
     pub(crate) submit_reads: mpsc::Sender<Submission>,
+    pub(crate) watches: Arc<crate::watches::Hub>,
 }
 
 /// Handles the requests of one port.
@@ -99,8 +103,12 @@ pub(crate) trait Handler: Send + Sync + 'static {
 /// As many connections as the limit on open files allows, leaving some files for the log and the
 /// workers.
 pub(crate) fn max_connections() -> usize {
+    TUNING.http.max_connections.min(files_for_clients())
+}
+
+fn files_for_clients() -> usize {
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(now, _)| now as usize);
-    TUNING.http.max_connections.min(files - TUNING.http.reserved_files.min(files / 2))
+    files - TUNING.http.reserved_files.min(files / 2)
 }
 
 /// What the connections of one port share.
@@ -118,6 +126,8 @@ struct Port {
     strangers: Strangers,
     /// The port is closed, and each connection is to end once its requests are answered.
     is_draining: AtomicBool,
+    /// The connections of watchers that have given up their places.
+    watchers: Budget,
 }
 
 /// Accepts connections and assigns them to the threads in turn. After `stop`, it returns once they have ended.
@@ -137,6 +147,7 @@ async fn accept_at_most(
     stop: impl Future<Output = ()>,
 ) {
     let (mut connections, mut turn, port) = (JoinSet::new(), 0, Arc::new(Port::default()));
+    let spare_files = files_for_clients().saturating_sub(most);
     let mut stop = pin!(stop);
     'open: loop {
         let accepted = tokio::select! {
@@ -163,7 +174,7 @@ async fn accept_at_most(
         turn = (turn + 1) % threads.len();
         let (thread, frontend) = &threads[turn];
         let (visitor, dismissed) = Visitor::new(port.clone(), most);
-        let serving = serve_connection(socket, frontend.clone(), port.clone(), visitor);
+        let serving = serve_visitor(socket, frontend.clone(), port.clone(), visitor, spare_files);
         let until_dismissed = async move {
             tokio::select! {
                 biased;
@@ -177,6 +188,26 @@ async fn accept_at_most(
     port.is_draining.store(true, Relaxed);
     let limit = 2 * TUNING.http.delivery_check_interval + TUNING.replies.deadline;
     let _ = timeout(limit, async { while connections.join_next().await.is_some() {} }).await;
+}
+
+/// A connection that only watches takes little memory. So it gives up its place, if the files allow that.
+async fn serve_visitor(
+    socket: std::net::TcpStream,
+    frontend: Arc<impl Handler>,
+    port: Arc<Port>,
+    visitor: Visitor,
+    spare_files: usize,
+) {
+    Box::pin(serve_connection(socket, frontend, port.clone(), visitor.clone())).await;
+    let file = port.watchers.charge(1);
+    let is_over = move || port.is_draining.load(Relaxed);
+    let Some(watching) = visitor.takeover.finish(is_over).map(Box::pin) else { return };
+    if file.budget().used() <= spare_files {
+        tokio::spawn(async move { (watching.await, file) });
+    } else {
+        drop(file);
+        let _ = watching.await;
+    }
 }
 
 /// Serves one connection. It is closed once a response is overdue, or once no request has begun and no
@@ -224,6 +255,9 @@ async fn serve_connection(
         }
         let (frontend, deliveries) = (frontend.clone(), deliveries.clone());
         let http1_port = (request.version() < Version::HTTP_2).then(|| port.clone());
+        let may_be_endless =
+            request.version() == Version::HTTP_11 && request.method() != Method::HEAD;
+        let takeover = may_be_endless.then(|| visitor.takeover.clone());
         async move {
             let Some(open) = open else { return Err("too many requests are open") };
             let identity = match known {
@@ -241,6 +275,13 @@ async fn serve_connection(
             if frontend.access().has_origins() {
                 cors::share(&mut response, origin);
             }
+            if let Some(takeover) = takeover
+                && response.extensions().get::<Endless>().is_some()
+                && deliveries.are_done()
+            {
+                takeover.begin(response);
+                return std::future::pending().await;
+            }
             if http1_port.is_some_and(|it| it.is_draining.load(Relaxed)) {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -256,6 +297,7 @@ async fn serve_connection(
     let mut running = FuturesUnordered::new();
     let mut serve = |connection: Pin<&mut _>, context: &mut Context<'_>| {
         let goes_on = Future::poll(connection, context).is_pending()
+            && !visitor.takeover.has_begun()
             && requests.settle()
             && streams.run(&mut running, context);
         if goes_on { Poll::Pending } else { Poll::Ready(()) }

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 use std::io;
 use std::sync::atomic::Ordering;
 
-use epochwright_engine::indexes;
+use epochwright_engine::{Allow, indexes};
 use futures::StreamExt;
 use hyper::body::{Frame, Incoming};
-use hyper::header::{ALLOW, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
+use hyper::header::{ALLOW, CACHE_CONTROL, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::access::{Access, Identified, Permission};
@@ -35,6 +36,10 @@ enum Route<'a> {
     /// The rest of the path, and whether it is a read.
     Call(&'a str, bool),
     Batch,
+    /// Each with the rest of the path.
+    CachedRead(&'a str),
+    Watch(&'a str),
+    Watches,
     Indexes,
     /// With the rest of the path.
     Index(&'a str),
@@ -72,6 +77,7 @@ impl<'a> Route<'a> {
     fn parse(path: &'a str) -> Result<Self, Refusal> {
         let route = match path {
             "/v1/batch" => Some(Self::Batch),
+            "/v1/watch" => Some(Self::Watches),
             "/v1/requests" => Some(Self::Lookup(None)),
             "/v1/entities" => Some(Self::Types),
             "/v1/indexes" => Some(Self::Indexes),
@@ -87,6 +93,7 @@ impl<'a> Route<'a> {
             "/readyz" => Some(Self::Readiness),
             _ => (path.strip_prefix("/v1/call/").map(|rest| Self::Call(rest, false)))
                 .or_else(|| path.strip_prefix("/v1/read/").map(|rest| Self::Call(rest, true)))
+                .or_else(|| path.strip_prefix("/v1/watch/").map(Self::Watch))
                 .or_else(|| path.strip_prefix("/v1/requests/").map(|id| Self::Lookup(Some(id))))
                 .or_else(|| path.strip_prefix("/v1/indexes/").map(Self::Index))
                 .or_else(|| path.strip_prefix("/v1/events/").map(Self::Events))
@@ -101,6 +108,7 @@ impl<'a> Route<'a> {
         route.ok_or_else(|| {
             let message = "there is no such path; try POST /v1/call/{entity}/{key}/{function}, \
                            POST /v1/read/{entity}/{key}/{function}, POST /v1/batch, \
+                           GET /v1/watch/{entity}/{key}/{function}, \
                            GET /v1/requests/{id}, GET /v1/events/{topic} or GET /v1/status";
             Refusal::new(StatusCode::NOT_FOUND, "not_found", message)
         })
@@ -113,6 +121,7 @@ impl<'a> Route<'a> {
             Self::Call(..) | Self::Batch | Self::Lookup(_) => Permission::Public,
             Self::OpenApi => Permission::Call,
             Self::Events(_) | Self::Topic(_) | Self::Index(_) | Self::Import(_) => Permission::Call,
+            Self::CachedRead(_) | Self::Watch(_) | Self::Watches => Permission::Public,
             Self::Types | Self::Entities(_) | Self::Indexes => Permission::Administer,
             Self::Actions | Self::Action(_) => Permission::Administer,
             Self::Jobs | Self::Job(_) => Permission::Administer,
@@ -126,6 +135,7 @@ impl<'a> Route<'a> {
             self,
             Self::Call(..)
                 | Self::Batch
+                | Self::Watches
                 | Self::Index(_)
                 | Self::Action(_)
                 | Self::Job(_)
@@ -165,14 +175,17 @@ impl Handler for Frontend {
         open: &OpenRequest,
     ) -> Response {
         let (head, mut body) = request.into_parts();
-        let route = Route::parse(head.uri.path());
+        let route = Route::parse(head.uri.path()).map(|route| match (route, &head.method) {
+            (Route::Call(path, true), &Method::GET | &Method::HEAD) => Route::CachedRead(path),
+            _ => route,
+        });
         let allowed = route.as_ref().map_or("", |route| route.method());
         let is_stranger = !matches!(identity, Ok((Permission::Call | Permission::Administer, _)));
         let needed =
             route.as_ref().map_or(Permission::Call, |it| it.needs(self.access.has_public()));
         let caller = self.access.check(&head, identity, needed);
         let id = match route {
-            Ok(Route::Call(..) | Route::Indexes | Route::Index(_)) => {
+            Ok(Route::Call(..) | Route::Watch(_) | Route::Indexes | Route::Index(_)) => {
                 request_id::of_call(&head, caller.as_ref().unwrap_or(&Caller::default()))
             }
             Ok(Route::Lookup(segment)) => request_id::of_lookup(&head, segment),
@@ -231,6 +244,9 @@ impl Frontend {
                 reply(Box::pin(self.call(caller, id()?, head, true, &path, body)).await?)
             }
             Route::Batch => Box::pin(self.batch(caller, head, body)).await?,
+            Route::CachedRead(path) => Box::pin(self.cached_read(caller, head, path)).await?,
+            Route::Watch(path) => Box::pin(self.watch(caller, id()?, head, path)).await?,
+            Route::Watches => Box::pin(self.watch_many(caller, head, body)).await?,
             Route::Lookup(segment) => {
                 caller.check_lookups()?;
                 // A query has the ID as a batch does, and a path as the header does.
@@ -313,16 +329,7 @@ impl Frontend {
         path: &str,
         body: &mut Incoming,
     ) -> Result<Reply, Refusal> {
-        let mut segments = path.split('/');
-        let [Some(entity), Some(key), Some(function), None] = [(); 4].map(|()| segments.next())
-        else {
-            return Err(Refusal::bad_request(
-                "the path must end in /{entity}/{key}/{function}, with %2F for a `/` in a key",
-            ));
-        };
-        let entity = &decode("the entity type", entity)?;
-        let key = &decode("the key", key)?;
-        let function = &decode("the function", function)?;
+        let [entity, key, function] = &names(path)?;
         let id = &*if is_read { id.into() } else { self.unquoted(caller, id).await? };
         let body =
             body::receive(head, body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
@@ -330,24 +337,56 @@ impl Frontend {
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
         let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
-        let batcher = if is_read { &self.read_batcher } else { &self.batcher };
         let parent = &parent(head);
         let call = &Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
+        let reply = self.submit(caller, call).await?;
+        drop(body);
+        reply.await.map_err(|_| Refusal::UNAVAILABLE)
+    }
+
+    /// A read whose reply is the same for everyone, so that caches may keep it.
+    async fn cached_read(
+        &self,
+        caller: &Caller,
+        head: &Parts,
+        path: &str,
+    ) -> Result<Response, Refusal> {
+        let ([entity, key, function], arguments) = (&names(path)?, &arguments_in_query(head)?);
+        if !self.catalog.allowed(entity, function).contains(&Allow::Anyone) {
+            let message = "only a function that allows anyone can be read with GET; use POST";
+            return Err(Refusal::fixed(StatusCode::FORBIDDEN, "forbidden", message));
+        }
+        // A label from the request would be cached too.
+        let (id, id_is_new, is_read, parent) = ("cached", true, true, &parent(head));
+        let call = &Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
+        let reply = self.submit(&Caller { is_hidden: true, ..caller.clone() }, call).await?;
+        let (status, line) = reply.await.map_err(|_| Refusal::UNAVAILABLE)?;
+        let mut response = whole(status, JSON, line);
+        // An abort may have an exception's text, which is not for the public.
+        let caching = if status == StatusCode::OK { "public, max-age=1" } else { "no-store" };
+        response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static(caching));
+        Ok(response)
+    }
+
+    async fn submit(
+        &self,
+        caller: &Caller,
+        call: &Unchecked<'_>,
+    ) -> Result<oneshot::Receiver<Reply>, Refusal> {
+        let batcher = if call.is_read { &self.read_batcher } else { &self.batcher };
         let throttle = &self.backpressure.throttle;
         let submitted = {
             let mut validator = Validator::new(&self.catalog, throttle, caller);
             let reply = batcher.submit_call(caller.token, |calls| validator.call(call, calls));
             if validator.has_unfinished_check() { Err(Box::new(validator)) } else { Ok(reply?) }
         };
-        let reply = match submitted {
-            Ok(reply) => reply,
+        match submitted {
+            Ok(reply) => Ok(reply),
             Err(mut validator) => {
                 Box::pin(validator.finish_check()).await;
-                batcher.submit_call(caller.token, |calls| validator.call(call, calls))?
+                batcher.submit_call(caller.token, |calls| validator.call(call, calls))
             }
-        };
-        drop(body);
-        reply.await.map_err(|_| Refusal::UNAVAILABLE)
+        }
     }
 
     pub(super) async fn lookup(&self, caller: &Caller, id: &str) -> Result<Reply, Refusal> {
@@ -372,6 +411,29 @@ impl Frontend {
         self.backpressure.answered_within(TUNING.http.ready_after_reply)
             && self.has_seen_version.load(Ordering::Relaxed)
     }
+}
+
+/// The entity type, the key and the function at the end of a path.
+pub(super) fn names(path: &str) -> Result<[Cow<'_, str>; 3], Refusal> {
+    let mut segments = path.split('/');
+    let [Some(entity), Some(key), Some(function), None] = [(); 4].map(|()| segments.next()) else {
+        return Err(Refusal::bad_request(
+            "the path must end in /{entity}/{key}/{function}, with %2F for a `/` in a key",
+        ));
+    };
+    let (entity, key) = (decode("the entity type", entity)?, decode("the key", key)?);
+    Ok([entity, key, decode("the function", function)?])
+}
+
+/// The arguments of a `GET`. Any other parameter is refused, since it is probably an argument.
+pub(super) fn arguments_in_query(head: &Parts) -> Result<String, Refusal> {
+    let mut pairs = head.uri.query().unwrap_or_default().split('&').filter(|it| !it.is_empty());
+    let arguments = match (pairs.next().map(|it| it.strip_prefix("args=")), pairs.next()) {
+        (None | Some(Some("")), None) => "{}",
+        (Some(Some(arguments)), None) => arguments,
+        _ => return Err(Refusal::bad_request("the query takes only `args`, a JSON object")),
+    };
+    Ok(decode("`args`", &arguments.replace('+', " "))?.into_owned())
 }
 
 pub(super) fn parent(head: &Parts) -> Parent {

@@ -13,12 +13,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use epochwright_link::Link;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Port;
+use super::endless::Takeover;
 use super::open_requests::OpenRequests;
 use crate::backpressure::{ANONYMOUS, Charge, Token, USERS};
 use crate::tuning::TUNING;
@@ -60,6 +62,7 @@ pub(super) struct Visitor {
     /// `None` once it has shown one of the cluster's own tokens.
     stranger: Arc<Mutex<Option<Stranger>>>,
     place: Arc<Mutex<Place>>,
+    pub(super) takeover: Takeover,
 }
 
 /// A connection's place on its port. It can lose that until the place is charged to a token.
@@ -94,7 +97,14 @@ impl Visitor {
         let charge = port.stranger_bytes.charge(0);
         let stranger = Stranger { read: 0, peak: 0, charge };
         let place = Arc::new(Mutex::new(Place { port, number, most, charge: None }));
-        (Self { stranger: Arc::new(Mutex::new(Some(stranger))), place }, dismissed)
+        (
+            Self {
+                stranger: Arc::new(Mutex::new(Some(stranger))),
+                place,
+                takeover: Takeover::default(),
+            },
+            dismissed,
+        )
     }
 
     /// `token` is `None` for a stranger's request.
@@ -116,18 +126,29 @@ impl Visitor {
         }
     }
 
-    pub(super) fn meter<S>(&self, socket: S, requests: OpenRequests) -> Metered<S> {
-        Metered { socket, visitor: self.clone(), requests }
+    pub(super) fn meter(&self, socket: Link, requests: OpenRequests) -> Metered {
+        Metered { socket: Some(socket), visitor: self.clone(), requests }
     }
 }
 
-pub(super) struct Metered<S> {
-    socket: S,
+pub(super) struct Metered {
+    /// `None` only while it is dropped.
+    socket: Option<Link>,
     visitor: Visitor,
     requests: OpenRequests,
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
+fn pinned(socket: &mut Option<Link>) -> Pin<&mut Link> {
+    Pin::new(socket.as_mut().expect("it is not being dropped"))
+}
+
+impl Drop for Metered {
+    fn drop(&mut self) {
+        self.visitor.takeover.return_socket(self.socket.take());
+    }
+}
+
+impl AsyncRead for Metered {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -136,7 +157,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         let Self { socket, visitor, requests } = self.get_mut();
         let mut read = || {
             let before = buffer.filled().len();
-            let outcome = Pin::new(&mut *socket).poll_read(context, buffer);
+            let outcome = pinned(socket).poll_read(context, buffer);
             requests.see(&buffer.filled()[before..]);
             (outcome, buffer.filled().len() - before)
         };
@@ -157,13 +178,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
+impl AsyncWrite for Metered {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        pinned(&mut self.socket).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -171,19 +192,19 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        pinned(&mut self.socket).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        self.socket.as_ref().is_some_and(Link::is_write_vectored)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        pinned(&mut self.socket).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        pinned(&mut self.socket).poll_shutdown(context)
     }
 }
 

@@ -10,15 +10,15 @@ use bytes::Bytes;
 use epochwright_cluster::overload::Flows;
 use epochwright_cluster::{
     Checkpoint, ControlLog, ControlRecord, Cut, EpochAttempt, EventProgress, Handshake, Member,
-    TopicChange, TopicRecord, View, WorkerFrame,
+    ReadBatch, TopicChange, TopicRecord, View, WorkerFrame,
 };
 use epochwright_engine::allow::{ANYONE, OWNER, SIGNED_IN, claim, role};
 use epochwright_engine::{
-    Action, Allow, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
-    Position, Reply, Request, Scope, Secret, Stop,
+    Action, Allow, Answer, Application, Batch, Caller, Function, FunctionId, Invocation, Json,
+    Placement, Position, Reply, Request, Scope, Secret, Sources, Stop, append,
 };
 use epochwright_gateway::{Access, serve};
-use epochwright_link::Links;
+use epochwright_link::{Link, Links};
 use epochwright_log::{
     Log, LogError, MAX_RECORD_BYTES, Message, Offset, Record, Stream, TopicRecords, Topics, digest,
 };
@@ -245,6 +245,37 @@ impl State {
         }
     }
 
+    /// A read counts the calls that have run, of which there must be one. With the key `mine` it looks at its
+    /// caller. `large` and `raises` are as for calls.
+    fn read(&self, reads: &Batch) -> Vec<u8> {
+        let attempt = EpochAttempt::of_cut(self.cut.as_ref().unwrap());
+        let (mut frame, position) =
+            (WorkerFrame::Replies(attempt).encode(), Position::after(attempt.epoch));
+        for Request { ticket, action, .. } in reads.requests() {
+            let (call, mut result) = (action.call().unwrap(), json!({"calls": self.done.len()}));
+            let (caller, _) = Caller::split(call.arguments);
+            match call.key {
+                "mine" => result["caller"] = caller.subject().unwrap_or(caller.kind()).into(),
+                "large" => result["filling"] = "a".repeat(1 << 20).into(),
+                _ => {}
+            }
+            let (result, mut answer) = (result.to_string(), Vec::new());
+            append(
+                &mut answer,
+                &match call.key {
+                    "raises" => {
+                        Answer::Aborted { position, code: "exception", message: "KeyError: secret" }
+                    }
+                    _ => Answer::Committed { position, result: result.as_bytes() },
+                },
+            );
+            let sources = Sources { caller: call.key == "mine", ..Sources::default() };
+            Reply { ticket, answer: Answer::Sourced { sources, answer: &answer } }
+                .write(&mut frame);
+        }
+        frame
+    }
+
     /// Records that `tickets` starts at `first`, and deletes the records before it.
     pub(crate) fn drop_events(&mut self, first: Offset) {
         let mut record = TopicRecord::new(self.incarnation + 1, &[]);
@@ -338,23 +369,24 @@ impl Cluster {
 
     async fn serve_gateways(self, listener: TcpListener) {
         // A worker greets each connection at once, although this one serves them in turn.
-        let (greeted, mut sockets) = mpsc::unbounded_channel();
+        let ((greeted, mut links), cluster) = (mpsc::unbounded_channel(), self.clone());
+        let greet = async move |socket| {
+            let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
+            let mut link = Framed::new(Links::default().accept(socket).await.ok()?, codec);
+            // A gateway gives up on a dial that takes too long, and dials again.
+            match Handshake::decode(&link.next().await?.ok()?).unwrap() {
+                Handshake::Reads(..) => _ = tokio::spawn(cluster.clone().serve_reads(link)),
+                Handshake::Gateway(_) => greeted.send(link).ok()?,
+                _ => {}
+            }
+            Some(())
+        };
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                greeted.send(Links::default().accept(socket).await).ok();
+                greet(socket).await;
             }
         });
-        while let Some(socket) = sockets.recv().await {
-            let Ok(socket) = socket else { continue };
-            let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
-            let mut link = Framed::new(socket, codec);
-            // A gateway gives up on a dial that takes too long, and dials again.
-            let Some(Ok(handshake)) = link.next().await else { continue };
-            let handshake = Handshake::decode(&handshake);
-            if matches!(handshake, Ok(Handshake::ReplyRelay(..) | Handshake::Previews(_))) {
-                continue;
-            }
-            assert!(matches!(handshake, Ok(Handshake::Gateway(_))));
+        while let Some(mut link) = links.recv().await {
             let (sender, mut frames) = mpsc::unbounded_channel();
             self.change(|state| state.gateway = Some(sender));
             while let Some(frame) = tokio::time::timeout(Handshake::KEEPALIVE, frames.recv())
@@ -362,6 +394,18 @@ impl Cluster {
                 .unwrap_or(Some(Vec::new()))
                 && link.send(Bytes::from(frame)).await.is_ok()
             {}
+        }
+    }
+
+    async fn serve_reads(self, mut link: Framed<Link, LengthDelimitedCodec>) -> Option<()> {
+        loop {
+            let frame = match tokio::time::timeout(Handshake::KEEPALIVE, link.next()).await {
+                Ok(frame) => {
+                    self.state().read(&ReadBatch::decode(frame?.ok()?.into()).unwrap().batch)
+                }
+                Err(_) => Vec::new(),
+            };
+            link.send(Bytes::from(frame)).await.ok()?;
         }
     }
 

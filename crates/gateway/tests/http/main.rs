@@ -14,3 +14,4 @@ mod throttling;
 mod tokens;
 mod unread;
 mod users;
+mod watches;

@@ -12,8 +12,8 @@ use crate::client::{Client, Response, eventually, summary};
 use crate::cluster::{Cluster, Echo};
 use crate::issuer::{Issuer, Key, now};
 
-const SERVICE: &str = "service";
-const FORBIDDEN: &str = "403 rejected forbidden";
+pub(crate) const SERVICE: &str = "service";
+pub(crate) const FORBIDDEN: &str = "403 rejected forbidden";
 const UNAUTHORIZED: &str = "401 rejected unauthorized";
 const COMMITTED: &str = "200 committed";
 
@@ -31,7 +31,7 @@ pub(crate) fn access(issuer: &Issuer, options: &[&str]) -> Access {
     access.with_public(Public::start(&args, &*Echo::with_marks()))
 }
 
-struct Gateway(Client, Cluster);
+pub(crate) struct Gateway(pub(crate) Client, Cluster);
 
 impl Gateway {
     async fn start(issuer: &Issuer, options: &[&str]) -> Self {
@@ -42,7 +42,7 @@ impl Gateway {
     }
 
     /// It has the issuer's keys.
-    async fn ready(issuer: &Issuer, options: &[&str]) -> Self {
+    pub(crate) async fn ready(issuer: &Issuer, options: &[&str]) -> Self {
         let (gateway, token) =
             (Self::start(issuer, options).await, issuer.token("first", json!({})));
         eventually(async || gateway.say(&token).await == COMMITTED).await;
@@ -50,7 +50,7 @@ impl Gateway {
     }
 
     /// An empty token or ID is left out.
-    async fn send(&self, token: &str, request: &str, id: &str, body: &str) -> Response {
+    pub(crate) async fn send(&self, token: &str, request: &str, id: &str, body: &str) -> Response {
         let (bearer, (method, path)) =
             (format!("Bearer {token}"), request.split_once(' ').unwrap());
         let mut headers =
@@ -64,7 +64,7 @@ impl Gateway {
         self.send(token, &format!("POST /v1/call/{target}"), &id, "").await
     }
 
-    async fn say(&self, token: &str) -> String {
+    pub(crate) async fn say(&self, token: &str) -> String {
         self.call(token, "echo/k/open").await.summary()
     }
 }

@@ -11,7 +11,7 @@ use epochwright_assembly::{Part, Receipt};
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -25,7 +25,6 @@ use super::topics::{Replicas, TopicClient, TopicRequest};
 use super::wire::{self, Action, Connection, Remote, Request};
 use super::{frame, leader_watch, packing};
 use crate::address::AttemptError;
-use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
 use crate::{
@@ -167,9 +166,8 @@ impl Log for Client {
         self.server.open_ahead.keep(connections);
     }
 
-    fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        let records = self.open_reader(Stream::Control, from, |from| Action::ReadWhole { from });
-        records.map_ok(|it| Record { bytes: attachment_of(&it.bytes), ..it }).boxed()
+    fn read_whole(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.open_reader(Stream::Control, from, |from| Action::ReadWhole { from })
     }
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {

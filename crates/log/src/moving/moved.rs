@@ -146,6 +146,10 @@ impl Log for Moved {
         self.log.open_ahead(connections);
     }
 
+    fn read_whole(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.follow(Stream::Control, from, |from| self.log.read_whole(from))
+    }
+
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         self.follow(Stream::Control, from, |from| self.log.read_attachments(from))
     }

@@ -24,6 +24,7 @@ mod slow_disk;
 mod slow_s3;
 mod slow_store;
 mod up;
+mod watches;
 mod workers;
 mod zones;
 

@@ -33,6 +33,7 @@ mod time;
 mod timer_queues;
 mod timers;
 mod transcripts;
+mod watches;
 
 use super::{Area, Finder, Mutant};
 
@@ -50,6 +51,8 @@ pub(super) const AREAS: &[Area] = &[
     save_ahead::AREA,
     maps::AREA,
     additions::AREA,
+    watches::AREA,
+    watches::CALLERS,
     time::AREA,
     timers::AREA,
     callers::AREA,

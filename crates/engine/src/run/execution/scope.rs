@@ -238,6 +238,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn now(&mut self) -> u64 {
+        self.run.used_time = true;
         if self.runner.time_stands_still {
             self.fail(Stop::needs_time());
         }

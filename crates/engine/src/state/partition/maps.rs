@@ -36,7 +36,7 @@ impl<'a> EntryKey<'a> {
     }
 
     /// Takes a map as the stream names it.
-    pub(super) fn in_map(map: &'a [u8], key: &'a [u8]) -> Self {
+    pub(crate) fn in_map(map: &'a [u8], key: &'a [u8]) -> Self {
         Self { key, ..Self::parse(&map[1..]).expect("a map from an engine") }
     }
 
