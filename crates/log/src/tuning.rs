@@ -164,7 +164,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         bulk_window_bytes: 2 << 20,
         max_election_doublings: 4,
         min_tenure: Duration::from_secs(5),
-        patience: Duration::from_secs(1)..Duration::from_secs(64),
+        patience: Duration::from_millis(500)..Duration::from_secs(64),
         report_interval: Duration::from_millis(250),
         unreachable_leader: Duration::from_secs(1),
         missed_questions: 10,

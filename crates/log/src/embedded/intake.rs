@@ -31,6 +31,10 @@ impl Intake {
         self.unanswered.token()
     }
 
+    pub(super) fn hold_if_open(&self) -> Option<TaskTrackerToken> {
+        Some(self.hold()).filter(|_| !self.is_closed())
+    }
+
     /// Ends when all that was taken has been answered.
     pub(super) async fn close(&self) {
         self.closed.cancel();

@@ -182,8 +182,11 @@ impl Requests {
                 let (topic, read): (String, Offset) = incoming.receive().await?;
                 let records: Vec<_> = incoming.receive().await?;
                 let (topic, count) = (Channel::topic(topic)?, records.len() as u64);
+                let Some(_held) = service.intake().hold_if_open() else {
+                    return outgoing.answer(Ok(None::<Offset>)).await;
+                };
                 let start = service.append_as(Rank::Events, &topic, records, read).await?.await?;
-                outgoing.answer(Ok(start + count)).await?;
+                outgoing.answer(Ok(Some(start + count))).await?;
             },
             TopicRequest::Read(topic, from) => {
                 let manner = (Form::Whole, Pace::First);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_log::{Log, ReplicaState, Stream};
+use epochwright_log::{Log, Message, ReplicaState, Stream};
 use futures::future::join_all;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP, SIGTERM};
 use tokio_util::sync::CancellationToken;
@@ -19,13 +19,17 @@ fn leader(log: &dyn Log) -> Option<usize> {
     log.replicas().iter().position(|replica| replica.state == ReplicaState::Leader)
 }
 
-/// How many appends fail until `fault` has ended, of many that are always under way.
+/// How many appends and publications fail until `fault` has ended, of many that are always under way.
 async fn failures_during(log: &Arc<dyn Log>, fault: impl Future<Output = ()>) -> usize {
     let has_ended = CancellationToken::new();
-    let append = async |_| {
+    let (topics, event) = (log.topics(), [Message { group: 0, value: noise(100) }]);
+    let append = async |writer| {
         let mut failures = 0;
         while !has_ended.is_cancelled() {
-            failures += usize::from(log.append(Stream::Shard(0), noise(100)).await.is_err());
+            failures += usize::from(match writer {
+                0 => topics.publish("sales", &event).await.is_err(),
+                _ => log.append(Stream::Shard(0), noise(100)).await.is_err(),
+            });
         }
         failures
     };

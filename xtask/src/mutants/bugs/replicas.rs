@@ -38,7 +38,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the lead goes round while every leader is late",
-        edits: &[(TRANSFER, "most.min(2 * self.patience)", "most.min(self.patience)")],
+        edits: &[(TRANSFER, "most.min(8 * patience)", "most.min(patience)")],
     },
     Mutant {
         bug: "short stalls of a leader add up to a transfer",

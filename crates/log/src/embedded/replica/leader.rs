@@ -242,11 +242,7 @@ impl Service for Leader {
     }
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
-        let append = Command::Append(channel.clone(), records);
-        match channel {
-            Channel::Stream(_) => self.submit(append).await,
-            Channel::Topic(_) => self.submit_if_open(append).await,
-        }
+        self.submit(Command::Append(channel.clone(), records)).await
     }
 
     async fn append_to_shards(

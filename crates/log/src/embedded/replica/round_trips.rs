@@ -18,7 +18,7 @@ use crate::tuning::TUNING;
 /// A mean follows about this many echoes, which take nearly a second.
 const ECHOES: u32 = 32;
 /// A smaller gain is not worth the pause of a transfer, and is near the precision of the timers.
-const LEAST_GAIN: Duration = Duration::from_millis(2);
+const LEAST_GAIN: Duration = Duration::from_micros(1500);
 
 /// For each replica, the mean round trip to the next one, unless that does not answer.
 #[derive(Clone, Copy, Default)]
@@ -52,7 +52,7 @@ impl RoundTrips {
         let (to_next, between, to_last) = (self.0[leader]?, self.0[next]?, self.0[last]?);
         let (quicker, to_slower) =
             if to_next < to_last { (next, to_last) } else { (last, to_next) };
-        (to_slower > between * 3 / 2 + LEAST_GAIN).then_some(quicker)
+        (to_slower > between * 5 / 4 + LEAST_GAIN).then_some(quicker)
     }
 }
 

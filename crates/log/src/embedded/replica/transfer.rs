@@ -24,7 +24,7 @@ use crate::tuning::TUNING;
 /// Decides when a leader has been late for long enough.
 ///
 /// Leading is work, and can itself make a machine late. A leader that is late from its start shows that the
-/// transfer has not helped, so its heir gets twice its patience.
+/// transfer has not helped, so its heir gets eight times its patience, until it has outlasted that.
 struct Lateness {
     patience: Duration,
     tenure: Duration,
@@ -41,13 +41,14 @@ impl Lateness {
     fn pass(&mut self, time: Duration, is_late: bool) -> Option<Duration> {
         let (least, most) = (TUNING.replica.patience.start, TUNING.replica.patience.end);
         self.tenure += time;
+        let has_helped = self.tenure > TUNING.replica.min_tenure + 2 * self.patience;
+        let patience = if has_helped { least } else { self.patience };
         self.late_for = match is_late {
-            true => self.patience.min(self.late_for + time),
+            true => patience.min(self.late_for + time),
             false => self.late_for.saturating_sub(time),
         };
-        let has_helped = self.tenure > TUNING.replica.min_tenure + 2 * self.patience;
-        (self.late_for == self.patience && self.tenure >= TUNING.replica.min_tenure)
-            .then(|| if has_helped { least } else { most.min(2 * self.patience) })
+        (self.late_for >= patience && self.tenure >= TUNING.replica.min_tenure)
+            .then(|| if has_helped { least } else { most.min(8 * patience) })
     }
 }
 
@@ -167,24 +168,26 @@ mod tests {
 
     const TICK: Duration = Duration::from_millis(100);
 
+    const LEAST: Duration = TUNING.replica.patience.start;
+
     /// After how many seconds a leader hands over, and the patience that its heir gets.
-    fn tenure(patience: u64, is_late: impl Fn(u32) -> bool) -> Option<(u32, u64)> {
-        let mut lateness = Lateness::new(Duration::from_secs(patience));
-        (1..10_000)
-            .find_map(|tick| Some((tick / 10, lateness.pass(TICK, is_late(tick))?.as_secs())))
+    fn tenure(patience: Duration, is_late: impl Fn(u32) -> bool) -> Option<(u32, Duration)> {
+        let mut lateness = Lateness::new(patience);
+        (1..10_000).find_map(|tick| Some((tick / 10, lateness.pass(TICK, is_late(tick))?)))
     }
 
     #[test]
     fn a_leader_makes_way_for_lasting_lateness_only() {
-        assert_eq!(tenure(1, |tick| tick % 20 < 8), None);
-        assert_eq!(tenure(1, |tick| tick > 300), Some((31, 1)));
-        assert_eq!(tenure(1, |tick| tick > 300 && tick % 4 != 0), Some((31, 1)));
+        assert_eq!(tenure(LEAST, |tick| tick % 10 < 4), None);
+        assert_eq!(tenure(LEAST, |tick| tick > 300), Some((30, LEAST)));
+        assert_eq!(tenure(LEAST, |tick| tick > 300 && tick % 4 != 0), Some((30, LEAST)));
     }
 
     #[test]
     fn transfers_that_do_not_help_become_rare_until_one_does() {
-        let tenures = std::iter::successors(tenure(1, |_| true), |last| tenure(last.1, |_| true));
-        assert!(tenures.map(|it| it.0).take(8).eq([5, 5, 5, 8, 16, 32, 64, 64]));
-        assert_eq!(tenure(64, |tick| tick > 3000), Some((364, 1)));
+        let next = |patience| tenure(patience, |_| true);
+        let tenures = std::iter::successors(next(LEAST), |last| next(last.1));
+        assert!(tenures.map(|it| it.0).take(5).eq([5, 5, 32, 64, 64]));
+        assert_eq!(tenure(TUNING.replica.patience.end, |tick| tick > 3000), Some((300, LEAST)));
     }
 }

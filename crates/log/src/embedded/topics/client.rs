@@ -59,7 +59,7 @@ impl Topics for TopicClient {
         read: Offset,
     ) -> Result<Vec<Offset>, LogError> {
         let _turn = self.publishers.acquire().await.map_err(LogError::unavailable)?;
-        let idle = {
+        let mut idle = {
             let mut idle = self.idle.lock();
             idle.retain(|(incoming, _, used)| {
                 !incoming.has_ended() && used.elapsed() < TUNING.embedded.idle_publisher
@@ -68,16 +68,20 @@ impl Topics for TopicClient {
         };
         let exchange = async {
             let request = self.request(TopicRequest::Publish);
-            let (mut incoming, mut outgoing) = match idle {
-                Some((incoming, outgoing, _)) => (incoming, outgoing),
-                None => wire::dial(&self.server, &request).await?.0,
-            };
             let records = Vec::from_iter(messages.iter().map(|message| &message.value));
-            outgoing.send(&(topic, read)).await?;
-            outgoing.send(&records).await?;
-            let end = incoming.answer().await?;
-            self.idle.lock().push((incoming, outgoing, Instant::now()));
-            Ok(vec![end])
+            loop {
+                let (mut incoming, mut outgoing) = match idle.take() {
+                    Some((incoming, outgoing, _)) => (incoming, outgoing),
+                    None => wire::dial(&self.server, &request).await?.0,
+                };
+                outgoing.send(&(topic, read)).await?;
+                outgoing.send(&records).await?;
+                if let Some(end) = incoming.receive_arrived::<Result<_, LogError>>().await?? {
+                    self.idle.lock().push((incoming, outgoing, Instant::now()));
+                    return Ok(vec![end]);
+                }
+                incoming.await_end().await;
+            }
         };
         timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?
     }

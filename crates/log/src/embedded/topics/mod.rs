@@ -29,7 +29,7 @@ pub(super) enum TopicRequest {
     /// Answered with a list of strings.
     Names,
     /// Any number of lists of records follow, each after its topic and how far its sender has read the control log.
-    /// Each is answered with the offset after it.
+    /// Each is answered with the offset after it, or with `None` if the leader is handing over and has not taken it.
     Publish,
     /// Answered with batches of frames, for ever.
     Read(String, Offset),
