@@ -32,16 +32,35 @@ A sync sleeps for 1 ms, and 1 more for each 600 kB. The load is `crates/log/exam
 
 ## What each change gains
 
-From the last part to the gateways, in the model. Each row is one or two runs of 3 to 5 s, and has its own load.
+From the last part to the gateways, in the model. The first row is one run of 4 or 5 s each way. The others were off in every other second of runs of 8 s, and have another load.
 
-| ms, p50 / p99 | without | with |
+| ms | without | with |
 |---|--:|--:|
-| gateways first, then hubs, and spokes ten times a second | 14.6 / 38 | 12.6 / 22 |
-| input is gathered for the followers | 9.5 / 16, 9.5 / 17 | 8.9 / 18, 9.6 / 22 |
+| gateways first, then hubs, and spokes ten times a second: p50 / p99 | 14.6 / 38 | 12.6 / 22 |
+| input is gathered for the followers: p50 / p90 | 11.4 / 18.3, 10.6 / 13.7 | 10.6 / 13.8, 9.5 / 11.5 |
+| outputs go to the followers as their parts come; **taken back** | 10.0 / 12.0, 9.8 / 12.2 | 9.3 / 10.9, 9.7 / 11.9 |
+| the same with four times the bytes | 21.6 / 41 | 23.9 / 49 |
+
+On the virtual machines, Raft's packets halved and the page faults went. But with eleven machines as owners, neither the paces nor the gathering changed the sale's p50 of 60 ms by more than the error of 2%.
 
 - **Paces.** A spoke's reader still gets any record that is no cut at once, so the view that evicts its hub is as prompt as before.
-- **Gathering.** After a message to a follower, input waits for a third of a commit's time, and at most 2 ms. A cut leaves at once, and takes the input along. The model shows no gain beyond its noise, and no loss for input, which took 7.8 ms without it and 7.8 to 8.3 with it.
-- **Freed pages** are kept for a minute, where the allocator returned them every second. We have not measured that by itself.
+- **Gathering.** After a message to a follower, input waits for a third of a commit's time, and at most 2 ms. A cut leaves at once, and takes the input along. Input itself got no slower, since it queues behind fewer messages.
+- **Freed pages** are kept for a minute, where the allocator returned them every second. We have not timed that by itself.
+- **Outputs ahead** are in the commit "Send outputs to the followers as the parts of a cut come". The leader passes each early part on at once, the cut's entry names what the connection has carried, and the follower puts it together again. So no stored format changes.
+  It passed the tests of cuts and transfers on real replicas, but its own unit tests were never run. Half a millisecond does not pay for 300 lines and three more messages to each follower. It may if parts come further apart than 2 ms.
+
+## What stands in the way
+
+A quiet cut still takes about 10 ms, twice the floor. In the model, its bytes are 3 to 4 ms of that: without outputs it took 6.5 ms instead of 10.4. They cross two links in a row, and the leader sends them twice.
+
+| option | why not yet |
+|---|---|
+| Hubs send their parts to all three replicas, and the entry names them | It would take outputs off the leader, about 110 of its 193 MB/s at 1,000,000 calls a second. But each owner would send three times as much of them, and owners were as full as the leader. A follower that lacks a part needs another way to get it. |
+| Followers tell gateways what they have synced | It saves one crossing, and is a rule of commitment of our own. |
+| Spokes get no cuts from the log while their hubs relay them | Slow readers save messages, but no bytes. With eleven owners' machines a cut has 3.7 kB, and its readers took 17 of the leader's 67 MB/s. The reader would have to tell the log how far its worker is. |
+| Readers get only the offsets of records that they have had as previews | It is about an eighth of the leader's bytes, by estimate. A lost preview would cost a round trip. |
+
+So at 1,000,000 calls a second, we estimate that four fifths of what the leader sends are the two followers' copies.
 
 ## Wrong guesses
 

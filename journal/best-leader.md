@@ -16,10 +16,22 @@ A transfer existed, for a failing disk or a leader that clients cannot reach. It
 | Clients compare the replicas | Not built. It needs a vote among a hundred clients, and their echoes load the log. |
 | **Each replica times echoes from the next** | Chosen. Three pairs give three unknowns, for 120 round trips a second in all. |
 
-The leader L makes way for F if its mean round trip to the third replica is over 1.5 times F's, plus 2 ms, for a second more often than not. An echo counts from when it was due, or a replica would never see its own stalls.
+The leader L makes way for F if its mean round trip to the third replica is over 1.25 times F's, plus 1.5 ms, for half a second more often than not. An echo counts from when it was due, or a replica would never see its own stalls.
 
 **Leading is work, so the leader always looks a little worse.** Under overload, each new leader would hand over again. We considered remembering each replica's lateness as a leader, but that goes stale just as the noise does.
-Instead, a leader that is late from its start doubles the time for which its heir must be late, up to 64 s. No leader hands over in its first 5 s.
+Instead, a leader that is late from its start multiplies by eight the time for which its heir must be late, up to 64 s. That lapses once the heir has lasted. No leader hands over in its first 5 s.
+
+**Our first rule was too timid.** We simulated an hour of three machines that stall for 10 to 60 ms at a time. Each stalled for 0.3, 5, 15 or 30% of the time, and drew that anew every 10 to 60 s. The leader's own work was not in it.
+
+| rule | the leader is stalled | transfers a minute | with equal noise of 0.3, 5 and 20% |
+|---|--:|--:|--:|
+| never | 7.1% | | |
+| the mean, 1.5 times and 2 ms, for 1 s (our first) | 3.9% | 0.4 | 0, 0, 0 |
+| **the mean, 1.25 times and 1 ms, for 0.5 s** | 1.9% | 0.9 | 0, 1.4, 2.6 |
+| the root of the mean square, 1.25 times and 2 ms, for 0.5 s | 2.0% | 1.4 | 1.7, 3.3, 1.5 |
+| the best of each 10 s, with hindsight | 0.9% | | |
+
+We had expected squares to win, since the p99 is made of stalls. But they let one stall move a quiet leader. We took the bold row with 1.5 ms, to leave room for the leader's own work, and did not simulate that exact value.
 
 ## A transfer that fails no append
 
@@ -30,13 +42,13 @@ The leader stops reading, answers what it has taken, and ends each connection's 
 - **Closing a socket with unread bytes discards its unsent ones.** So the old leader reads on, and throws that away.
 - **Spokes and watchers of free space connect 30 to 100 ms later,** since calls wait for only about 35 of the 230 connections. We first meant all clients to connect to the heir ahead of time, which needs much more code.
 - **A leader that hands over sends no heartbeats.** If its heir dies just then, it used to refuse the third replica its vote for a second. It now gives up on itself as soon as a follower would.
-- **Events are not sent again by the client.** A publication is answered or refused, and the worker repeats it as before.
+- **Publications of events** get the same answer, and go to the heir too.
 
 A leader that gets SIGTERM does the same before it exits.
 
 ## Measured
 
-In [the model of the network](a-cut-through-the-log.md#the-model), with a round trip of 1.6 ms and syncs of 1.2 ms, under a sale's load. No append failed.
+In [the model of the network](a-cut-through-the-log.md#the-model), with 15 µs for a packet and syncs of 1.2 ms, under a sale's load. No append failed.
 
 | one transfer, ms | |
 |---|--:|
@@ -50,6 +62,10 @@ In [the model of the network](a-cut-through-the-log.md#the-model), with a round 
 | the slowest append, and the slowest cut | 57 and 50 |
 
 A leader that was stopped for 10 ms in every 40 handed over as soon as its first 5 s had passed, and its heir kept the lead.
+On one machine with nine workers, SIGTERM left a sale's longest gap between commits at 40 and 53 ms, as without a fault. A kill made it 132.
+
+On 25 virtual machines, the first rule moved the lead four times in three runs, and the heir led 36 to 53 ms after the decision. No append failed in those. One heir was deposed by an ordinary election 0.8 s later, at 1,000,000 calls a second, and we do not know why.
+We have not measured there what the transfers gain.
 
 **The aim of about one round trip is missed.** It takes six, and as many syncs, and the heir's are slow because it also tells a hundred clients and accepts their connections.
 One round trip would need an election of our own. Asking only once, and serving before the run's first entry is committed, would save about 10 ms. We left that, since the calls that one transfer delays are about 0.2% of those in 30 s.

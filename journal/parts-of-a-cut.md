@@ -77,6 +77,6 @@ Reading the code again showed a deadlock that no test had. An append holds room 
 - **The gain on separate machines** has not been measured.
 - **Shards for calls that enter at their root's machine.** `Log::append_to_shards` gives several shards a record each in one request and one entry of Raft. It passes the log's conformance suite, and waits in commit 05723836 for its first user, since it adds a stored command.
   The number of shards still cannot grow. It is part of the log's `Identity`, which every request repeats, and `check_replayable` stops at a cut with another number. A cut already takes its `ends` from the labels.
-- **Replicating parts as they come.** The leader could append a large part at once as an attachment of its own, and name its offset in the cut. That would hide most of the way to the follower behind the wait for the last machine. It is worth it only if cuts stay near a megabyte.
+- **Replicating parts as they come.** The leader could append a large part at once as an attachment of its own, and name its offset in the cut. That would hide most of the way to the follower behind the wait for the last machine. It is worth it only if cuts stay near a megabyte, and [a trial](a-cut-through-the-log.md#what-each-change-gains) gained little.
 - **Not waiting for the input.** The leader could complete a cut as soon as the input is *queued* ahead of it, since Raft commits in order. A part would name such records by a checksum that the gateway gave with them, and a reader would have to remember them, so as to skip them when they come.
   A lone log would still wait, because its streams have separate files. Attaching the records to the cut instead would be simpler, but would make it much larger.

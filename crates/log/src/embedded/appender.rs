@@ -171,7 +171,8 @@ async fn run<A: Addition>(
     }
 }
 
-async fn connect(
+/// Tries until the deadline, since nothing has been sent yet.
+pub(super) async fn connect(
     server: &Remote,
     request: &Request,
     deadline: Instant,

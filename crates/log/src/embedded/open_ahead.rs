@@ -108,8 +108,8 @@ async fn refill(
         {
             return;
         }
-        // The leader has more urgent work after a handover or an election.
-        sleep(TUNING.embedded.reconnect_pause).await;
+        // The leader has more urgent work after a handover or an election, and all clients would come at once.
+        sleep(TUNING.embedded.reconnect_pause.mul_f64(rand::random_range(1.0..6.0))).await;
         if wanted.has_changed().is_err() {
             return;
         }

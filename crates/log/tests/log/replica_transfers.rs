@@ -97,12 +97,15 @@ async fn the_lead_leaves_a_replica_that_is_late() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_log_goes_on_if_the_heir_dies_as_it_stands() {
     let (mut replicas, links) = behind_their_own_links().await;
-    let [late, heir, _] = replicas.await_health().await;
     append(&replicas, Stream::Control, "before").await;
-    replicas.await_health().await;
+    let (log, [_, heir, _]) = (replicas.client().await, replicas.await_health().await);
     replicas.set(heir, "data-sync", true);
-    links[late].set_delay(Duration::from_millis(25));
     let server = replicas.servers[heir].as_mut().unwrap();
-    eventually("the heir's death", async || server.try_wait().unwrap().is_some()).await;
+    eventually("the heir's death", async || {
+        // A busy machine may have changed the leader since.
+        leader(&*log).inspect(|&late| links[late].set_delay(Duration::from_millis(25)));
+        server.try_wait().unwrap().is_some()
+    })
+    .await;
     assert!(append(&replicas, Stream::Control, "after").await > 0);
 }

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::{Replicas, TopicRequest};
+use crate::embedded::appender::connect;
 use crate::embedded::client::{ask, erase};
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
@@ -59,7 +60,7 @@ impl Topics for TopicClient {
         read: Offset,
     ) -> Result<Vec<Offset>, LogError> {
         let _turn = self.publishers.acquire().await.map_err(LogError::unavailable)?;
-        let mut idle = {
+        let idle = {
             let mut idle = self.idle.lock();
             idle.retain(|(incoming, _, used)| {
                 !incoming.has_ended() && used.elapsed() < TUNING.embedded.idle_publisher
@@ -69,11 +70,11 @@ impl Topics for TopicClient {
         let exchange = async {
             let request = self.request(TopicRequest::Publish);
             let records = Vec::from_iter(messages.iter().map(|message| &message.value));
+            let (mut incoming, mut outgoing) = match idle {
+                Some((incoming, outgoing, _)) => (incoming, outgoing),
+                None => wire::dial(&self.server, &request).await?.0,
+            };
             loop {
-                let (mut incoming, mut outgoing) = match idle.take() {
-                    Some((incoming, outgoing, _)) => (incoming, outgoing),
-                    None => wire::dial(&self.server, &request).await?.0,
-                };
                 outgoing.send(&(topic, read)).await?;
                 outgoing.send(&records).await?;
                 if let Some(end) = incoming.receive_arrived::<Result<_, LogError>>().await?? {
@@ -81,6 +82,8 @@ impl Topics for TopicClient {
                     return Ok(vec![end]);
                 }
                 incoming.await_end().await;
+                let deadline = Instant::now() + TUNING.timeout;
+                (incoming, outgoing) = connect(&self.server, &request, deadline.into()).await?.0;
             }
         };
         timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?
