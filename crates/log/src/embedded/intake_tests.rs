@@ -15,6 +15,7 @@ use super::appender::{Appender, RankedRecord};
 use super::folder::Identity;
 use super::intake::Intake;
 use super::leader_watch::Servers;
+use super::open_ahead::OpenAhead;
 use super::packing::unpack;
 use super::stale_copy::{Ends, Run};
 use super::wire::{self, Remote, Request};
@@ -57,8 +58,9 @@ async fn each_append_is_stored_once_and_in_order_and_none_fails() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let leader = Some(listener.local_addr().unwrap().to_string().into());
     let (news, servers) = watch::channel(Servers { leader, ..Servers::default() });
+    let open_ahead = OpenAhead::start(Default::default(), servers.clone());
     let (remote, stored) = (
-        Remote { links: Default::default(), servers, seen: Default::default() },
+        Remote { links: Default::default(), servers, seen: Default::default(), open_ahead },
         Stored::default(),
     );
     tokio::spawn(lead_in_turn(listener, news, stored.clone()));
