@@ -20,6 +20,7 @@ use crate::control::Status;
 use crate::events::Events;
 use crate::latency::{FunctionLatency, Histograms};
 use crate::outcome::Outcome;
+use crate::public::{self, Public};
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -84,14 +85,21 @@ impl Metrics {
         backpressure: &Backpressure,
         events: &Events,
         status: &Status,
+        public: Option<&Public>,
     ) -> String {
         let mut text = String::new();
-        encode(&mut text, &self.registry(backpressure, events, status))
+        encode(&mut text, &self.registry(backpressure, events, status, public))
             .expect("a string takes any write");
         text
     }
 
-    fn registry(&self, backpressure: &Backpressure, events: &Events, status: &Status) -> Registry {
+    fn registry(
+        &self,
+        backpressure: &Backpressure,
+        events: &Events,
+        status: &Status,
+        public: Option<&Public>,
+    ) -> Registry {
         let mut registry = Registry::with_prefix("epochwright");
         for (name, help, value) in [
             ("epoch", "The newest epoch in the control log", status.epoch),
@@ -117,6 +125,7 @@ impl Metrics {
         }
 
         let gateway = registry.sub_registry_with_prefix("gateway");
+        public::register(public, gateway);
         gateway.register(
             "replies",
             "Replies sent, by outcome; a batch that is refused whole counts once",
@@ -229,7 +238,7 @@ mod tests {
             round_trip: Some(Default::default()),
         };
         let status = Status::of(&Default::default()).with_log(vec![replica]);
-        let registry = metrics.registry(&backpressure, &events, &status);
+        let registry = metrics.registry(&backpressure, &events, &status, None);
         documented::assert_documented(&registry, "Gateway");
     }
 }

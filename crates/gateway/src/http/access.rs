@@ -6,6 +6,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use epochwright_link::{
     Acceptor, Grant, Insecure, NamedTokens, Reloaded, SecurityArgs, TokenArgs, Tokens,
@@ -15,7 +17,6 @@ use hyper::header::{AUTHORIZATION, HeaderValue, ORIGIN};
 use hyper::http::request::Parts;
 
 use super::cross_site;
-use crate::backpressure::Token;
 use crate::caller::Caller;
 use crate::outcome::Refusal;
 use crate::public::Public;
@@ -41,7 +42,7 @@ pub struct Access {
     /// Only hashes of the tokens are kept. They compare in constant time.
     tokens: Vec<(blake3::Hash, Permission)>,
     named_tokens: Option<Reloaded<NamedTokens>>,
-    public: Option<Arc<Public>>,
+    pub(crate) public: Option<Arc<Public>>,
     /// The sites whose pages may use this port from a browser.
     origins: Vec<HeaderValue>,
     /// If true, clients may reach the port by host names that this process does not know.
@@ -132,12 +133,20 @@ impl Access {
         Some((Permission::Public, caller))
     }
 
-    /// Finds out whether a token that is not known is an end user's.
-    pub(super) async fn check_user(&self, headers: &HeaderMap, peer: IpAddr) -> Identified {
+    /// Finds out whether a token that is not known is an end user's. `has_failed` says whether the last such
+    /// token of its connection was not.
+    pub(super) async fn check_user(
+        &self,
+        headers: &HeaderMap,
+        peer: IpAddr,
+        has_failed: &AtomicBool,
+    ) -> Identified {
         let (public, token) =
             self.public.as_ref().zip(bearer(headers)).ok_or(Refusal::UNAUTHORIZED)?;
-        let user = public.check(token, &public.allowance_of(peer, headers)).await?;
-        Ok((Permission::Public, Caller::user(user)))
+        let sender = public.allowance_of(peer, headers);
+        let user = public.check(token, &sender, has_failed.load(Relaxed)).await;
+        has_failed.store(user.is_err(), Relaxed);
+        Ok((Permission::Public, Caller::user(user?)))
     }
 
     pub(super) fn check(
@@ -212,10 +221,6 @@ impl Access {
         let (only_calls, token) = (permission != Permission::Administer, Some(hash.into()));
         Some((permission, Caller { grant, only_calls, token, ..Caller::default() }))
     }
-}
-
-pub(super) fn token(headers: &HeaderMap) -> Token {
-    token_hash(headers).map(Into::into)
 }
 
 fn token_hash(headers: &HeaderMap) -> Option<blake3::Hash> {

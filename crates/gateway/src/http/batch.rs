@@ -36,8 +36,15 @@ impl Frontend {
         let unread = &account.unread;
         self.backpressure.check(account)?;
         caller.spend(0)?;
-        let body =
-            body::receive(head, body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
+        let body = body::receive(
+            head,
+            caller.token,
+            body,
+            "a batch",
+            limits::BATCH_BYTES,
+            &self.backpressure,
+        )
+        .await?;
         let (caller, parent) = (&self.access.check_again(head, caller)?, &routes::parent(head));
         let lines: Vec<_> = split_lines(&body.bytes).take(limits::BATCH_LINES + 1).collect();
         let count = lines.len();

@@ -8,9 +8,8 @@ use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use tokio::time::{sleep, timeout};
 
-use super::access::token;
 use super::open_requests::OpenRequest;
-use crate::backpressure::{Backpressure, Charge};
+use crate::backpressure::{Backpressure, Charge, Token};
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
 
@@ -25,6 +24,7 @@ pub(super) struct Received {
 /// `what` names it in errors.
 pub(super) async fn receive(
     head: &Parts,
+    token: Token,
     body: &mut Incoming,
     what: &str,
     most: usize,
@@ -49,7 +49,7 @@ pub(super) async fn receive(
                 return Ok(Received { bytes: piece, _memory: None });
             }
             let promised = length + body.size_hint().lower() as usize;
-            let share = || backpressure.arriving_bytes.of(token(&head.headers));
+            let share = || backpressure.arriving_bytes.of(token);
             let charge = memory.get_or_insert_with(|| share().charge(0));
             if !charge.budget().may_grow(promised, TUNING.backlog.arriving_bytes) {
                 return Err(Refusal::OVERLOADED);
@@ -65,7 +65,7 @@ pub(super) async fn receive(
     let mut received = tokio::select! {
         biased;
         received = read => received?,
-        () = overdue(head, backpressure) => return Err(Refusal::BODY_INCOMPLETE),
+        () = overdue(token, backpressure) => return Err(Refusal::BODY_INCOMPLETE),
     };
     check_encoding(head, &received.bytes)?;
     if received.bytes.starts_with(BYTE_ORDER_MARK) {
@@ -93,10 +93,10 @@ fn check_encoding(head: &Parts, body: &[u8]) -> Result<(), Refusal> {
 }
 
 /// Ends when a body has had its time, which is short if its token's slow bodies leave little room.
-async fn overdue(head: &Parts, backpressure: &Backpressure) {
+async fn overdue(token: Token, backpressure: &Backpressure) {
     let mut waited = TUNING.http.timeout_when_short;
     sleep(waited).await;
-    let share = backpressure.arriving_bytes.of(token(&head.headers));
+    let share = backpressure.arriving_bytes.of(token);
     while waited < TUNING.http.body_timeout && !share.is_heavy(TUNING.backlog.arriving_bytes) {
         sleep(TUNING.http.delivery_check_interval).await;
         waited += TUNING.http.delivery_check_interval;

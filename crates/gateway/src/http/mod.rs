@@ -243,11 +243,12 @@ async fn serve_connection(
             }
         }
     });
+    let has_failed = Arc::new(AtomicBool::new(false));
     let service = service_fn(|request: Request<Incoming>| {
         let known = frontend.access().known(request.headers(), peer);
         let token = known.as_ref().map(|(_, caller)| caller.token);
         count_against(token);
-        let known = known.ok_or_else(|| count_against.clone());
+        let known = known.ok_or_else(|| (count_against.clone(), has_failed.clone()));
         deliveries.begin_request();
         let open = requests.open(&request, token.flatten(), &port);
         if open.is_none() {
@@ -262,8 +263,12 @@ async fn serve_connection(
             let Some(open) = open else { return Err("too many requests are open") };
             let identity = match known {
                 Ok(identity) => Ok(identity),
-                Err(count_against) => {
-                    let checked = Box::pin(frontend.access().check_user(request.headers(), peer));
+                Err((count_against, has_failed)) => {
+                    let checked = Box::pin(frontend.access().check_user(
+                        request.headers(),
+                        peer,
+                        &has_failed,
+                    ));
                     checked.await.inspect(|(_, caller)| count_against(Some(caller.token)))
                 }
             };

@@ -312,7 +312,12 @@ impl Frontend {
                 response
             }
             Route::Metrics => {
-                let text = self.metrics.render(&self.backpressure, &self.events, &status());
+                let text = self.metrics.render(
+                    &self.backpressure,
+                    &self.events,
+                    &status(),
+                    self.access.public.as_deref(),
+                );
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)
             }
             Route::Health => healthy(),
@@ -331,8 +336,15 @@ impl Frontend {
     ) -> Result<Reply, Refusal> {
         let [entity, key, function] = &names(path)?;
         let id = &*if is_read { id.into() } else { self.unquoted(caller, id).await? };
-        let body =
-            body::receive(head, body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
+        let body = body::receive(
+            head,
+            caller.token,
+            body,
+            "a call",
+            limits::CALL_BYTES,
+            &self.backpressure,
+        )
+        .await?;
         let caller = &self.access.check_again(head, caller)?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 

@@ -58,7 +58,9 @@ impl Frontend {
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
         let what = "a list of watches";
-        let body = body::receive(head, body, what, limits::BATCH_BYTES, &self.backpressure).await?;
+        let body =
+            body::receive(head, caller.token, body, what, limits::BATCH_BYTES, &self.backpressure)
+                .await?;
         let caller = &self.access.check_again(head, caller)?;
         let lines = Vec::from_iter(split_lines(&body.bytes).take(limits::BATCH_LINES + 1));
         if lines.len() > limits::BATCH_LINES {

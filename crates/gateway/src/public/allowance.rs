@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -60,18 +61,26 @@ pub(crate) struct Allowance {
     free_watches: AtomicUsize,
     /// For an address, its places in the queue of tokens that wait to be checked.
     pub(super) checks: Semaphore,
+    /// Its connections that have shown a bad token take only one of those places.
+    pub(super) suspects: Semaphore,
+    refusals: Counter,
 }
 
 impl Allowance {
     /// Counts one call, read or lookup of this size.
     pub(crate) fn spend(&self, bytes: usize) -> Result<(), Refusal> {
         let units = 1 + (bytes / TUNING.public.bytes_per_call) as u32;
-        if self.rate.take(units) { Ok(()) } else { Err(TOO_FAST) }
+        if self.rate.take(units) { Ok(()) } else { Err(self.refuse(TOO_FAST)) }
     }
 
     pub(crate) fn admit_watches(self: &Arc<Self>, count: usize) -> Result<WatchPermit, Refusal> {
         let taken = self.free_watches.try_update(Relaxed, Relaxed, |it| it.checked_sub(count));
-        taken.map(|_| WatchPermit(self.clone(), count)).map_err(|_| TOO_MANY_WATCHES)
+        taken.map(|_| WatchPermit(self.clone(), count)).map_err(|_| self.refuse(TOO_MANY_WATCHES))
+    }
+
+    fn refuse(&self, refusal: Refusal) -> Refusal {
+        self.refusals.inc();
+        refusal
     }
 }
 
@@ -94,6 +103,7 @@ pub(super) struct Allowances {
     user_rate: NonZeroU32,
     user_watches: u32,
     checks: usize,
+    pub(super) refusals: Counter,
     hasher: RandomState,
     shards: [Mutex<HashMap<Holder, Arc<Allowance>>>; SHARDS],
 }
@@ -101,7 +111,14 @@ pub(super) struct Allowances {
 impl Allowances {
     pub(super) fn new(user_rate: NonZeroU32, user_watches: u32, checks: usize) -> Self {
         let shards = std::array::from_fn(|_| Mutex::default());
-        Self { user_rate, user_watches, checks, hasher: RandomState::new(), shards }
+        Self {
+            user_rate,
+            user_watches,
+            checks,
+            refusals: Counter::default(),
+            hasher: RandomState::new(),
+            shards,
+        }
     }
 
     pub(super) fn of(&self, holder: Holder) -> Arc<Allowance> {
@@ -125,6 +142,8 @@ impl Allowances {
             rate: Rate::new(interval, TUNING.public.burst),
             free_watches: (self.user_watches as usize * users as usize).into(),
             checks: Semaphore::new(self.checks),
+            suspects: Semaphore::new(1),
+            refusals: self.refusals.clone(),
         };
         shard.entry(holder).or_insert(allowance.into()).clone()
     }

@@ -71,6 +71,10 @@ impl Keys {
         Self { fetched, wanted, extra_fetches, _task: AbortOnDropHandle::new(task) }
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.fetched.borrow().keys.len()
+    }
+
     /// Those that may have signed a token with this header, or `None` while there are no keys at all.
     pub(super) async fn matching(&self, header: &Header) -> Option<Vec<Arc<Key>>> {
         let look = || {

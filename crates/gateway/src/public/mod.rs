@@ -2,7 +2,7 @@
 //!
 //! Checking a signature costs more than a call, so a token is checked once, and is then known by its hash. The
 //! token itself is kept nowhere. Checks run on a few threads of their own, at which addresses take turns. So bad
-//! tokens delay no known one, and delay a new one from another address by one turn.
+//! tokens delay no known one, and delay a new one on another connection by a turn or two.
 //!
 //! All users share one account of the gateway's memory and one flow at the workers, and all anonymous requests
 //! another. So a crowd cannot push out the cluster's own tokens. Within it, each has an [`Allowance`].
@@ -23,6 +23,9 @@ use hyper::{HeaderMap, StatusCode};
 use ipnet::IpNet;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Header, Validation};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 use quick_cache::sync::Cache;
 use serde_json::Value;
 use tokio::sync::Semaphore;
@@ -79,6 +82,16 @@ impl User {
     }
 }
 
+/// The metrics of a gateway without an issuer stay at zero.
+pub(crate) fn register(public: Option<&Public>, gateway: &mut Registry) {
+    let keys = ConstGauge::new(public.map_or(0, |it| it.keys.count() as u64));
+    gateway.register("issuer_keys", "The issuer's keys that it has", keys);
+    let counters = public.map(|it| [it.checks.clone(), it.allowances.refusals.clone()]);
+    let [checks, refusals] = counters.unwrap_or_default();
+    gateway.register("token_checks", "End users' tokens whose signatures were checked", checks);
+    gateway.register("public_limited", "Refusals for a user's or an address's limits", refusals);
+}
+
 pub struct Public {
     issuer: String,
     audience: String,
@@ -90,6 +103,7 @@ pub struct Public {
     users: Cache<[u8; 32], Arc<User>>,
     allowances: Allowances,
     checkers: Arc<Semaphore>,
+    checks: Counter,
 }
 
 impl Public {
@@ -115,6 +129,7 @@ impl Public {
             users: Cache::new(TUNING.public.known_tokens),
             allowances: Allowances::new(args.user_rate, args.user_watches, checkers),
             checkers: Semaphore::new(checkers).into(),
+            checks: Counter::default(),
         })
     }
 
@@ -133,6 +148,7 @@ impl Public {
         self: &Arc<Self>,
         token: &[u8],
         sender: &Allowance,
+        is_suspect: bool,
     ) -> Result<Arc<User>, Refusal> {
         let header = (token.len() <= TUNING.public.token_bytes).then_some(token);
         let header = header.and_then(|token| jsonwebtoken::decode_header(token).ok());
@@ -141,7 +157,8 @@ impl Public {
         if keys.is_empty() {
             return Err(NOT_SIGNED);
         }
-        // Both are first come, first served. So an address has only a few places in the second queue.
+        // Each queue is first come, first served, and bounds the places that are taken in the next.
+        let _suspect = if is_suspect { Some(sender.suspects.acquire().await) } else { None };
         let _turn = sender.checks.acquire().await.expect("it is never closed");
         let checker = self.checkers.clone().acquire_owned().await.expect("it is never closed");
         let hash = blake3::hash(token);
@@ -151,6 +168,7 @@ impl Public {
         let (public, token) = (self.clone(), token.to_vec());
         let verify = move || {
             let _checker = checker;
+            public.checks.inc();
             let user = Arc::new(public.verify(&token, &header, keys)?);
             public.users.insert(hash.into(), user.clone());
             Ok(user)

@@ -261,6 +261,19 @@ async fn only_the_clusters_own_tokens_get_an_exceptions_text() {
 }
 
 #[tokio::test]
+async fn a_good_token_is_checked_once() {
+    let issuer = Issuer::start().await;
+    let (gateway, ada) = (Gateway::ready(&issuer, &[]).await, issuer.token("ada", json!({})));
+    for _ in 0..5 {
+        assert_eq!(gateway.say(&ada).await, COMMITTED);
+    }
+    let metrics = gateway.send(SERVICE, "GET /metrics", "", "").await.text;
+    for line in ["token_checks_total 2\n", "issuer_keys 1\n", "public_limited_total 0\n"] {
+        assert!(metrics.contains(line), "{line}");
+    }
+}
+
+#[tokio::test]
 async fn keys_are_awaited_kept_through_an_outage_and_replaced() {
     let issuer = Issuer::start().await;
     issuer.state.lock().is_down = true;
