@@ -59,7 +59,33 @@ and its caller is then asked to send the call again. We first thought that enoug
 
 Counting every search as overtaken would be simpler. But a new call whose hash matches an old ID's needs a "no", and would starve as before.
 
+On real processes, forty old IDs behind a store that takes 400 ms now get their answers through a handover every 150 ms. Before, they had not all come after 90 s.
+Of five planted bugs, 300 seeds of the simulator found three. The other two are left to a unit test.
+
+**Heirs keep the large values that are written,** in teams and while the cache has room. A standby used to drop each at the next checkpoint, so the heir's calls waited for the store.
+A value that the old owner had only fetched is still fetched again, and so are replies from before the last checkpoint. Sending those along would triple the fetches.
+
+## What stands in the way
+
+The aim is 60 ms for a frozen owner. Twelve machines of two workers on loopback, with `--step-delay 1ms` on the shared host, gave these medians of eight freezes. The newer build still had the gap before the first epoch.
+
+| ms | before | after |
+|---|--:|--:|
+| from the freeze to the proposal | 69 | 65 |
+| the append | 3 | 3 |
+| until the first epoch begins | 8 | 9 |
+| the first epoch, with 1,600 to 1,800 calls | 23 | 20 |
+| its cut | 10 | 8 |
+| from cut to cut | 111 | 98 |
+
+**Two thirds of that pause is noticing it,** and with round trips of 4 ms that took 108 ms. On loopback the changes above gain little, since they save round trips. We did not measure again after the coordinators began to count a long silence at once.
+
+The rest is near one append and one step, but for two things:
+
+- **A view's first epoch has an opening.** The recovery's step could announce its terms instead. That saves one step of about ten.
+- **The epochs in flight are lost.** A handover could wait behind the next cut, which would save half an epoch on average, or at most one. But it is made because that cut is late, so we did not build it.
+
 ## Wrong guesses
 
-- **The slowest calls' time as `deferred`** was not calls that an old owner and its heir both took. Those were the benchmark's repeats of old IDs, which wait for the store, and are not part of its p99.
+- **The slowest calls' time as `deferred`** was not calls that an old owner and its heir both took. A trace on VMs showed that those were the benchmark's repeats of old IDs, which wait for the store, and are not part of its p99.
 - **Links between hubs are not cold,** since they follow the home view. **Heirs are not too far behind:** with their catching up, the recovery took one step. None needed the log.

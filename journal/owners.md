@@ -77,7 +77,7 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 | A view ends checkpoints and compactions. | Done, by the keeper. |
 | A standby must not answer reads. | Done. The simulator sends it some. |
 | A view drops the running reads of the store. | [Done](handover-cost.md#reads-of-the-store). |
-| Caches | In part. A former owner keeps its values, and a process its indexes. An heir fetches large values and stored replies. |
+| Caches | In part. A former owner keeps its values, and a process its indexes. An heir has the values that were written, and fetches the others and stored replies. |
 | The vote on the time | In part. Standbys count, but do not vote. Doubt makes everyone an owner, which waits until all are ready. |
 | Inherited events | Done, as in any view. |
 | A view counts as a failure, and gateways resend. | A handover screens nothing and keeps the number of epochs in flight. Gateways resend at once. |
@@ -87,9 +87,9 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 ## What remains, in order
 
 1. [How many owners the load needs](how-many-owners.md) has its own entry.
-2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. Only the scrub has one so far.
+2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. The scrub has one, and Larkspur's `handovers.rs` has three.
 3. **A member that is cut off from the store** stayed for 22 s and more while handovers came every second, and no checkpoint completed. It is no longer made an heir, which has not been tried on real processes. The wait for its eviction still begins again whenever it enters or leaves the steps, and `detector/saves.rs` forgets a late part at each view number.
-4. **The pause.** Let shards stay with readers that stay, and let those keep their unconfirmed input. A late leader of the log should move too, since each handover reads the backlog from it.
+4. **The pause** now has [an entry of its own](handover-cost.md#what-stands-in-the-way).
 5. [Handovers have replaced the relief](no-relief.md).
 6. An eviction's view makes every member an owner. On the VMs, epochs then took 263 ms for 2 s. On exactly nine machines, an eviction also ends the teams. A team that has lost a machine has uneven shares for 20 s. The owners widen only once a cut shows their load, which can take a second.
 7. A new copy still comes from the store, and not from a teammate. Each machine is pinged far more often than the choice needs.

@@ -34,6 +34,8 @@ pub(super) struct Context {
     pub(super) history: History,
     pub(super) engine: Engine,
     pub(super) keeper: Keeper,
+    /// Handovers are likely, and the cache of large values had room at the last checkpoint.
+    pub(super) standbys_keep_values: bool,
     pub(super) effects: VecDeque<Effect>,
 }
 
@@ -48,6 +50,7 @@ impl Context {
             history: History::default(),
             engine,
             keeper: Keeper::default(),
+            standbys_keep_values: false,
             effects,
         }
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_cluster::{ControlLog, ControlRecord, Handover, View};
 use epochwright_infra::Cluster;
+use epochwright_local::Role;
 use epochwright_log::{LogAddress, Stream};
 use futures::StreamExt;
 use larkspur_bench::{Options, Workload};
@@ -64,7 +65,8 @@ async fn hand_over(address: LogAddress, gap: Duration, count: Arc<AtomicU64>) {
                 continue;
             }
             if std::mem::replace(&mut settled, home.number) != home.number {
-                (due, settling) = (Instant::now() + settling, 2 * settling);
+                (due, settling) =
+                    (Instant::now() + settling, (2 * settling).min(Duration::from_secs(4)));
             }
             if record.offset >= bounds.end
                 && cut.view == view
@@ -88,8 +90,46 @@ fn without_one(home: &View, number: u64) -> Handover {
     Handover { number, owners: home.partitions().map(owner).collect(), reason: "a test".into() }
 }
 
-fn checkpoint(client: &Client) -> u64 {
-    client.get("/v1/status").body["checkpoint_epoch"].as_u64().unwrap()
+fn await_checkpoint(client: &Client, id: &str) {
+    let epoch = client.call(id, "wallet/ada/deposit", r#"{"amount": 1}"#).position()[0] as u64;
+    let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64();
+    eventually("a checkpoint", || checkpoint().filter(|it| *it >= epoch));
+}
+
+/// Calls forty wallets, with IDs that begin with `name`.
+fn send(
+    client: &Client,
+    name: &str,
+    function: &str,
+    arguments: impl Fn(usize) -> Value,
+) -> Vec<Value> {
+    let line = |n| {
+        let (id, key, args) = (format!("{name}-{n:02}"), format!("w{n}"), arguments(n));
+        json!({"id": id, "entity": "wallet", "key": key, "function": function, "args": args})
+    };
+    let mut replies = client.batch(&String::from_iter((0..40).map(|n| format!("{}\n", line(n)))));
+    replies.sort_by_key(|reply| reply["id"].to_string());
+    replies
+}
+
+fn profile(round: usize, wallet: usize) -> String {
+    format!("{round}-{wallet} ").repeat(1000)
+}
+
+fn write_profiles(client: &Client, round: usize) -> Vec<Value> {
+    send(
+        client,
+        &format!("write-{round}"),
+        "set_profile",
+        |n| json!({"profile": profile(round, n)}),
+    )
+}
+
+fn check_profiles(client: &Client, round: usize, turn: usize) {
+    let replies = send(client, &format!("read-{round}-{turn}"), "profile", |_| json!({}));
+    for (n, reply) in replies.iter().enumerate() {
+        assert!(reply["result"]["profile"] == profile(round, n), "wallet {n} has another profile");
+    }
 }
 
 /// Holds have timers and events. The sale has escrow, and deferred calls for its best seats.
@@ -107,8 +147,7 @@ fn calls_reads_timers_events_and_checkpoints_go_on() {
             larkspur_bench::run(workload, &options, |_| ControlFlow::Continue(())).unwrap();
         assert!(report.passed(), "{report}");
     }
-    let epoch = client.call("last", "wallet/ada/deposit", r#"{"amount": 1}"#).position()[0] as u64;
-    eventually("a checkpoint", || (checkpoint(&client) >= epoch).then_some(()));
+    await_checkpoint(&client, "last");
     handovers.await_more(3);
 }
 
@@ -116,15 +155,7 @@ fn calls_reads_timers_events_and_checkpoints_go_on() {
 fn old_ids_and_large_values_come_from_a_store_that_is_slower_than_a_view_lasts() {
     let mut site = Site::start();
     let client = Client::of(&site.cluster, 0);
-    let profile = |n: usize| n.to_string().repeat(2000);
-    let send = |function: &str, arguments: &dyn Fn(usize) -> Value| {
-        let line = |n| json!({"id": format!("{function}-{n:02}"), "entity": "wallet", "key": format!("w{n}"), "function": function, "args": arguments(n)});
-        let mut replies =
-            client.batch(&String::from_iter((0..40).map(|n| format!("{}\n", line(n)))));
-        replies.sort_by_key(|reply| reply["id"].to_string());
-        replies
-    };
-    let write = || send("set_profile", &|n| json!({"profile": profile(n)}));
+    let write = || write_profiles(&client, 0);
     let first = write();
     site.deposit_until_saved();
     site.kill_workers();
@@ -135,8 +166,33 @@ fn old_ids_and_large_values_come_from_a_store_that_is_slower_than_a_view_lasts()
     handovers.await_more(8);
     site.s3.delay(Some(|_, name| Duration::from_millis(400) * u32::from(name.contains('.'))));
     assert_eq!(write(), first);
-    for (n, reply) in send("profile", &|_| json!({})).iter().enumerate() {
-        assert!(reply["result"]["profile"] == profile(n), "wallet {n} has another profile");
-    }
+    check_profiles(&client, 0, 0);
     handovers.await_more(3);
+}
+
+#[test]
+fn heirs_have_the_large_values_that_were_written() {
+    let (_dir, cluster) = start(&["--workers", "3"]);
+    let (client, mut rounds) = (Client::of(&cluster, 0), 0..);
+    let fetched = || {
+        let pages = cluster.manifest().with_role(Role::Worker).map(|worker| {
+            let url = format!("http://{}/metrics", worker.option("--metrics-listen").unwrap());
+            eventually("metrics", || epochwright_infra::get(&url, Duration::from_secs(10)).ok())
+        });
+        let is_count = |it: &&str| it.starts_with("epochwright_worker_values_fetched_bytes_total");
+        Vec::from_iter(pages.map(|page| page.lines().find(is_count).unwrap().to_owned()))
+    };
+    let handovers = Handovers::start(&cluster, Duration::from_millis(200));
+    handovers.await_more(3);
+    // On a busy machine a worker may be evicted meanwhile, and then loads its partitions without values.
+    eventually("a round without a fetch", || {
+        let (round, before) = (rounds.next().unwrap(), fetched());
+        write_profiles(&client, round);
+        await_checkpoint(&client, &format!("saved-{round}"));
+        for turn in 0..3 {
+            handovers.await_more(1);
+            check_profiles(&client, round, turn);
+        }
+        (fetched() == before).then_some(())
+    });
 }

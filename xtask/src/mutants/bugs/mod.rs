@@ -48,6 +48,7 @@ pub(super) const AREAS: &[Area] = &[
     large_values::AREA,
     standbys::AREA,
     owners::AREA,
+    owners::SEARCHES,
     save_ahead::AREA,
     maps::AREA,
     additions::AREA,

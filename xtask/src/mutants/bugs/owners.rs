@@ -8,6 +8,23 @@ pub(super) const AREA: Area = Area {
     mutants: MUTANTS,
 };
 
+/// No seed of the first 300 finds these.
+#[rustfmt::skip]
+pub(super) const SEARCHES: Area = Area {
+    name: "searches through a handover",
+    finder: Finder::Tests("--package epochwright-engine --lib --test serializable"),
+    mutants: &[
+        Mutant {
+            bug: "an ID stays cleared while another worker owns its partition",
+            edits: &[("engine/src/epoch/reply_lookup.rs", "|_, partition| stays(*partition)", "|_, _| true")],
+        },
+        Mutant {
+            bug: "a deferred call that a handover brings back does not overtake the search for its ID",
+            edits: &[("engine/src/epoch/reply_lookup.rs", "|it| it.is_overtaken = true", "|_| ()")],
+        },
+    ],
+};
+
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
@@ -33,10 +50,6 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a search for an old ID clears it although another worker has owned its partition meanwhile",
         edits: &[("engine/src/epoch/reply_lookup.rs", "it.is_overtaken |= !stays(it.partition)", "it.is_overtaken |= false")],
-    },
-    Mutant {
-        bug: "an ID stays cleared while another worker owns its partition",
-        edits: &[("engine/src/epoch/reply_lookup.rs", "|_, partition| stays(*partition)", "|_, _| true")],
     },
     Mutant {
         bug: "an heir does not open the manifests of partitions that it gains between two checkpoints",

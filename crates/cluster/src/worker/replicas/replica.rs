@@ -201,8 +201,10 @@ impl Replica {
             if !doubts_blank_cuts || cut.binds_version() {
                 standby.close_epoch(cut.epoch, &cut.events.unpublished);
             }
-            if let Some(announced) = &cut.checkpoint {
-                standby.release(announced.epoch);
+            match &cut.checkpoint {
+                Some(it) if cx.standbys_keep_values => cx.engine.release_standby(standby, it.epoch),
+                Some(it) => standby.release(it.epoch),
+                None => {}
             }
         }
         let changes =

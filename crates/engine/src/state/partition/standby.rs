@@ -7,8 +7,8 @@ use crate::{Changes, Epoch, PartitionId, Unpublished};
 /// A replica of a partition, as of some accepted epoch.
 ///
 /// It takes the same checkpoints as the owner. So they can be stored in place of the owner's, and once it is
-/// [promoted](crate::Engine::promote), it knows what the store lacks. It keeps no reply and no large value
-/// that the store has.
+/// [promoted](crate::Engine::promote), it knows what the store lacks. It keeps no reply that the store has,
+/// and such a large value only in [an engine's cache](crate::Engine::release_standby).
 pub struct Standby {
     partition: Partition,
 }
@@ -78,8 +78,12 @@ impl Standby {
     /// As [`Engine::release`](crate::Engine::release).
     pub fn release(&mut self, checkpoint: Epoch) {
         let mut stored = ValueCache::default();
-        self.partition.release(checkpoint, &mut stored);
+        self.release_into(checkpoint, &mut stored);
         stored.drop_all();
+    }
+
+    pub(crate) fn release_into(&mut self, checkpoint: Epoch, cache: &mut ValueCache) {
+        self.partition.release(checkpoint, cache);
         self.partition.evict_replies(usize::MAX);
     }
 
