@@ -35,7 +35,7 @@ const PURCHASES: u64 = 300_000;
 /// From this one on, most types are placed by a prefix of their keys.
 const PLACED: u64 = 400_000;
 /// From this one on, calls come from end users too, and functions ask who they are.
-const CALLERS: u64 = 4_000_000;
+const CALLERS: u64 = 500_000;
 
 /// From this one on, epochs skip their openings where they may. The applications are those of the seeds that are
 /// so much lower.
