@@ -20,6 +20,8 @@ pub struct Identity {
     pub application_version: String,
     /// How many shards the input log has.
     pub shards: u16,
+    /// Only then do gateways divide their appends among the [readers](crate::Readers).
+    pub is_log_replicated: bool,
     /// Random. The seeds of the epochs that this worker stamps derive from it.
     pub seed: u64,
 }

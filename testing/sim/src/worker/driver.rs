@@ -47,6 +47,7 @@ impl Driver {
             member: process.member.clone(),
             application_version: world.releases.on_machine(machine_of(&process.member)),
             shards: world.config.shards,
+            is_log_replicated: true,
             seed: world.rng.borrow_mut().roll(),
         };
         let monitor = ErraticMonitor::new(

@@ -89,7 +89,13 @@ impl World {
         };
         self.members.insert(name.into(), member.clone());
         let application_version = code.version().into();
-        let identity = Identity { member, application_version, shards: SHARDS as u16, seed: 0 };
+        let identity = Identity {
+            member,
+            application_version,
+            shards: SHARDS as u16,
+            is_log_replicated: true,
+            seed: 0,
+        };
         let engine = Engine::new(code, Box::new(epochwright_engine::Unmonitored));
         let worker = Worker::new(identity, settings.clone(), engine, Default::default());
         let (frozen, events, control, readers, peers, subscriptions, saving) = Default::default();
