@@ -277,3 +277,28 @@ impl Scheduler {
         backlogs.max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or((NO_FLOW, 0.0))
     }
 }
+
+#[test]
+fn a_reader_that_gets_all_calls_does_not_keep_falling_behind() {
+    use epochwright_engine::{Action, BatchWriter, Call, GatewayId, Request};
+
+    let call = Call { entity: "floor", key: "one", function: "buy", arguments: b"{}" };
+    let mut record = BatchWriter::new(GatewayId(0));
+    (0..1000)
+        .for_each(|ticket| record.push(&Request { ticket, id: "", action: Action::Run(call) }));
+    let record = Batch::verify(record.finish().into()).unwrap();
+    let (mut sizer, mut scheduler) = (EpochSizer::new(Tuning::DEFAULT, 8), Scheduler::default());
+    let (mut queue, mut now) = (Vec::new(), Duration::ZERO);
+    // A record is a fifth of what an epoch may take, which is more than one shard's equal part.
+    for epoch in 0..200 {
+        queue.push(Waiting::new(record.clone(), now));
+        let mut usage = Usage::default();
+        scheduler.take(&mut Vec::from_iter(&mut queue), usize::MAX, &sizer, now, &mut usage);
+        queue.retain(|record| !record.is_empty());
+        assert!(epoch < 100 || queue.is_empty(), "epoch {epoch} left calls waiting");
+        usage.work = Duration::from_micros(10 * usage.started);
+        usage.took = usage.work + Duration::from_millis(6);
+        now += usage.took;
+        sizer.epoch_finished(&usage, usage.took, 0, now);
+    }
+}

@@ -8,18 +8,28 @@ pub(super) const AREA: Area = Area {
     mutants: MUTANTS,
 };
 
-/// It needs a link that breaks at just that step.
+/// The simulator would need a link that breaks at just that step, and it does not judge speed.
 pub(super) const EXCHANGE: Area = Area {
     name: "hand-outs",
     finder: Finder::Tests("--package epochwright-cluster --lib"),
-    mutants: &[Mutant {
-        bug: "a hand-out counts among the two steps whose frames are kept",
-        edits: &[(
-            "cluster/src/exchange/mod.rs",
-            "let is_near = |(to, _)",
-            "self.last_barrier = step; let is_near = |(to, _)",
-        )],
-    }],
+    mutants: &[
+        Mutant {
+            bug: "a hand-out counts among the two steps whose frames are kept",
+            edits: &[(
+                "cluster/src/exchange/mod.rs",
+                "let is_near = |(to, _)",
+                "self.last_barrier = step; let is_near = |(to, _)",
+            )],
+        },
+        Mutant {
+            bug: "the reader of a hot root has only an equal part of the quota",
+            edits: &[(
+                "cluster/src/overload/mod.rs",
+                ".clamp(1.0, sizer.shards)",
+                ".clamp(sizer.shards, sizer.shards)",
+            )],
+        },
+    ],
 };
 
 #[rustfmt::skip]
