@@ -57,6 +57,19 @@ Instructions do not show its two cache misses, nor the work of standbys and snap
   would have served those clusters too, which is the best argument for them. Old IDs never grow, so readers could hold a filter of them. We did not build that.
 - **A reused ID runs in vain each time that it is sent,** if its call has another root. That is no worse than a call with a new ID, but it is worse than before: [a check](short-path-check.md#what-costs-only-time) made such a call crash and stall workers. The same holds for a repeat after an upgrade that gave its type's name to another type.
 
+## Can the step for old IDs end?
+
+Not without a new mechanism. A repeat must not run, its root cannot be found from its stored reply, and so whoever lets a call run must know that its ID is not an old one.
+
+| option | |
+|---|---|
+| Take the step only for calls whose IDs could be old | An ID that expires later than every old one is new for sure. But our clients make random IDs that never expire, so it would help few clusters. |
+| Mark an old ID's root when its repeat comes | That repeat would have run by then. |
+| End the step some days after the upgrade | A later repeat would run in vain, as a reused ID does. That is [K36](bugs/H23.md) again. |
+| A filter of all old IDs at each reader | Sound, since a call that it matches can be held back for an epoch like one with a chance mark. At one false match in 1,000 it takes 1.8 bytes an ID, or 180 MB for 100M, in every worker that may become a reader. Partitions do not tell old IDs from new in memory, so it must also be stored, backed up and kept through handovers. |
+
+We built none. The filter is the one to build if such clusters matter. They are no slower than they were.
+
 ## How they are kept
 
 - **Every bit of a mark is in memory.** The table of IDs drops the bits that its size implies, and has a fixed size, since IDs spread evenly. One hot root gets all marks.

@@ -37,7 +37,7 @@ The load had transfers, and purchases on three hot floors. Two calls in five had
 ## What costs only time
 
 - **A reused ID can cost a worker.** At b852ea0f its call never ran. Now it can crash or stall one, as a call with a new ID can. It leaves no mark, so one that hung ran again a few epochs later.
-- **A gateway that reaches one worker of six** needed 11 s at b852ea0f, and 15 s now, until all its calls were answered again. Each link tries relays at random, and waits for a timeout each time (`choose_relay` in `gateway/src/links.rs`).
+- **A gateway that reaches one worker of six** needed 11 s at b852ea0f, and 15 s now, until all its calls were answered again. Each link tried relays at random, and waited for a timeout each time. It now prefers a worker that the gateway reaches.
   That wait should grow with the cluster. Links that are up could be tried first.
 
 ## Two changed tests

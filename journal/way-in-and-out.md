@@ -79,7 +79,7 @@ With one noisy gateway of three, the p99 was 106, 106 and 100 ms without this, a
 ## What is left
 
 - `/healthz` does not pass the dispatcher or the log. A gateway whose only trouble is its link to the log is not found slow.
-- The stages from a gateway to a worker still took 3.5 to 3.7 ms on one machine, as before. We have not found out why. The measure includes the time until a busy engine next polls, and the records that came without a preview.
+- The stages from a gateway to a worker still took 3.5 to 3.7 ms on one machine, as before. [Later runs](three-steps.md#against-b852ea0f-and-each-change-by-itself) with quick syncs took 1.6 ms. The measure includes the time until a busy engine next polls, and the records that came without a preview.
 - `the_spokes_of_a_frozen_hub_read_its_eviction_as_soon_as_others_do` failed once, on the first commit in which hubs sent replies, and has passed since other changes moved its timing. It allows 20 ms, and one simulated read of the log in 200 takes up to 60. That would explain it, but we have not shown it. Running it over many seeds, with and without that delay, would.
 - If the link from a spoke to its hub breaks and returns within one view, the replies that were on it are lost, as the transcript `lost_reports` shows. Their gateways ask again after a second.
 - A preview wakes its reader in the middle of a step, although only the start of an epoch needs it.

@@ -23,7 +23,7 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   PREFIX        a new one gives an empty cluster in the same folders [sales]
   WORKERS_EACH  workers on each worker machine [8]
   MEMORY_MIB    each worker's memory limit [its share of the machine]
-  SHARDS        of a new embedded log; as many as worker machines gives each a reader [8]
+  SHARDS        of a new embedded log; with fewer than the owners' machines, some are read twice [8]
   SPIN          the --spin of the first SPINNERS workers on each machine; the first is its hub [0s]
   SPINNERS      [all]
   OSD_GIB       how much each Ceph machine may hold [32]
