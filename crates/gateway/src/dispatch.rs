@@ -51,21 +51,21 @@ impl Dispatcher {
             let (now, in_flight_before) = (Instant::now(), appends.len());
             control.borrow().view().inspect(|view| in_flight.follow(view));
             while let Some((own, records)) = in_flight.next_append(now) {
-                let records =
-                    Vec::from_iter(records.into_iter().map(|(shard, it)| (shard, it.into())));
-                let shards = Vec::from_iter(records.iter().map(|(shard, _)| *shard));
+                let readers = Vec::from_iter(records.iter().map(|(reader, _)| *reader));
+                let in_shard = |(reader, it): (_, Vec<_>)| (reader % log.shards(), it.into());
+                let records = Vec::from_iter(records.into_iter().map(in_shard));
                 // Tasks run in the order in which they are woken. An epoch that takes a preview waits
                 // for the append, so that leaves first, or a stall here would hold up every gateway.
                 let append = log.append_to_shards(records.clone());
-                let append = append.map_ok(|offsets| Vec::from_iter(zip(shards, offsets)));
-                appends.push(append.map(move |outcome| (own, now, outcome)));
-                for (shard, record) in records {
+                for (reader, (shard, record)) in zip(&readers, records) {
                     if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now)
-                        && let Some(view) = control.borrow().view()
+                        && let Some(member) = in_flight.reader(*reader)
                     {
-                        previews.send(view, Preview { shard, earliest, record });
+                        previews.send(member, Preview { shard, earliest, record });
                     }
                 }
+                let append = append.map_ok(|offsets| Vec::from_iter(zip(readers, offsets)));
+                appends.push(append.map(move |outcome| (own, now, outcome)));
             }
             if appends.len() > in_flight_before {
                 // Those tasks share this thread, and would otherwise wait while it handles replies.

@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::overload::{Client, Flow, Tuning};
-use epochwright_cluster::{Cut, EpochTimes, Timing, View, ViewNumber};
+use epochwright_cluster::{Cut, EpochTimes, Member, Timing, View, ViewNumber};
 use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
 
@@ -89,7 +89,7 @@ struct Age {
     is_prompt: bool,
 }
 
-/// The records of one append, each with its shard.
+/// The records of one append, each with its [reader](epochwright_cluster::Readers).
 type Records = Vec<(u16, Vec<u8>)>;
 
 pub(crate) struct TimedReply<'a> {
@@ -191,7 +191,12 @@ impl InFlight {
         }
     }
 
-    /// Returns an append to make now: the shard in whose name it is made, and its records with their shards. Pass
+    /// The worker that has this reader in the newest view.
+    pub(crate) fn reader(&self, reader: u16) -> Option<&Member> {
+        self.routing.1.as_ref().map(|routing| routing.member(reader))
+    }
+
+    /// Returns an append to make now: the shard in whose name it is made, and its records. Pass
     /// the outcome to [`finish_append`](Self::finish_append).
     pub(crate) fn next_append(&mut self, now: Instant) -> Option<(u16, Records)> {
         let ready = self.queue.ready_bytes();
@@ -201,8 +206,9 @@ impl InFlight {
             return None;
         }
         let (shard, trend) = (self.shards.choose(now)?, self.detector.trend(now));
-        let routing = self.routing.1.as_ref().filter(|_| self.shards.may_divide(now));
-        let mut records = Vec::from_iter((0..self.shards.count()).map(|_| None));
+        let routing = self.routing.1.as_ref();
+        let dividing = routing.filter(|it| it.may_divide() && self.shards.may_divide(now));
+        let (mut records, mut taker) = (BTreeMap::new(), None);
         let (mut numbers, mut requests, mut bytes) = (Vec::new(), 0, 0);
         // Credit comes an epoch at a time, and all shards should get a part of it.
         let max_calls =
@@ -217,9 +223,11 @@ impl InFlight {
                 self.pending.get_mut(&number).expect("every queued submission is pending");
             let (calls, functions) = (&pending.submission.calls, self.application.functions());
             for call in calls.unanswered(number * TICKETS_EACH, functions) {
-                let to = routing.map_or(shard, |routing| routing.shard(&call, shard));
-                let record =
-                    records[usize::from(to)].get_or_insert_with(|| BatchWriter::new(self.gateway));
+                if dividing.is_none() && taker.is_none() {
+                    taker = routing.and_then(|routing| routing.taker(&call, shard));
+                }
+                let to = dividing.map_or(shard, |routing| routing.reader(&call, shard));
+                let record = records.entry(to).or_insert_with(|| BatchWriter::new(self.gateway));
                 let before = record.bytes();
                 record.push(&call);
                 (requests, bytes) = (requests + 1, bytes + record.bytes() - before);
@@ -231,20 +239,20 @@ impl InFlight {
         }
         let mut throttled = self.backpressure.throttle.take_refusals();
         if requests == 0 {
-            records[usize::from(shard)] = Some(BatchWriter::new(self.gateway));
+            records.insert(shard, BatchWriter::new(self.gateway));
         }
-        let records = Vec::from_iter((0..).zip(records).filter_map(|(shard, record)| {
-            let (mut record, throttled) = (record?, std::mem::take(&mut throttled));
+        let records = Vec::from_iter(records.into_iter().map(|(reader, mut record)| {
+            let throttled = std::mem::take(&mut throttled);
             record.set_backlog(Backlog { age: self.longest_wait, trend, throttled });
             self.metrics.appended_bytes.inc_by(record.bytes() as u64);
-            Some((shard, record.finish()))
+            (taker.unwrap_or(reader), record.finish())
         }));
         self.shards.begin(shard, numbers, now);
         self.metrics.appended_calls.inc_by(requests as u64);
         Some((shard, records))
     }
 
-    /// Records the outcome of an append: each record's shard and offset, or `None` if any outcome is unknown.
+    /// Records the outcome of an append: each record's reader and offset, or `None` if any outcome is unknown.
     pub(crate) fn finish_append(
         &mut self,
         shard: u16,

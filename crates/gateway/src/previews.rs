@@ -1,4 +1,4 @@
-//! Sends a [`Preview`] of each record to the worker that reads its shard, so that the epoch can
+//! Sends a [`Preview`] of each record to the worker that will take it, so that the epoch can
 //! start before the append finishes. A preview that cannot be sent soon is dropped, because the
 //! worker also gets the record from the log.
 //!
@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use epochwright_cluster::{Handshake, Member, Preview, View, shard_reader};
+use epochwright_cluster::{Handshake, Member, Preview};
 use epochwright_link::Links;
 use futures::SinkExt;
 use tokio::sync::mpsc;
@@ -28,12 +28,10 @@ impl Previews {
         Self { workers, shards: shards.into(), queues: BTreeMap::new() }
     }
 
-    pub(crate) fn send(&mut self, view: &View, preview: Preview) {
-        if view.members.is_empty() || preview.record.len() > Preview::MAX_RECORD_BYTES {
+    pub(crate) fn send(&mut self, reader: &Member, preview: Preview) {
+        if preview.record.len() > Preview::MAX_RECORD_BYTES {
             return;
         }
-        let reader = shard_reader(preview.shard, self.shards, view.members.len());
-        let reader = &view.members[usize::from(reader)];
         self.queues.retain(|_, queue| !queue.is_closed());
         let queue = self.queues.entry(reader.incarnation).or_insert_with(|| {
             let (queue, previews) = mpsc::channel(self.shards);

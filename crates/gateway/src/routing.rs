@@ -1,27 +1,48 @@
-//! Divides an append among the shards that are read on its calls' machines, so that epochs need no step to take
-//! the calls there. It is only a hint: a call in any other shard runs too, in an epoch that takes that step.
+//! Divides an append among the [`Readers`] on its calls' machines, so that epochs need no step to take the calls
+//! there. It is only a hint: a call that any other reader takes runs too, in an epoch that takes that step.
 
-use epochwright_cluster::{View, near_shards};
-use epochwright_engine::{Action, Application, Request, Router};
+use epochwright_cluster::{Member, Readers, View};
+use epochwright_engine::{Action, Application, Request, Router, WorkerIndex};
 
 pub(crate) struct Routing {
     router: Router,
-    /// By worker. None is empty.
-    shards: Vec<Vec<u16>>,
+    readers: Readers,
+    members: Vec<Member>,
 }
 
 impl Routing {
-    /// There is none if some machine reads no shard. Nearly every epoch then takes that step anyway.
     pub(crate) fn of(view: &View, shards: u16, application: &dyn Application) -> Option<Self> {
-        let shards = (!view.members.is_empty()).then(|| near_shards(view, shards))?;
-        let router = Router::new(application, view.secret, view.placement.clone());
-        shards.iter().all(|near| !near.is_empty()).then_some(Self { router, shards })
+        (!view.members.is_empty()).then(|| Self {
+            router: Router::new(application, view.secret, view.placement.clone()),
+            readers: Readers::of(view, shards),
+            members: view.members.clone(),
+        })
     }
 
-    /// The shard for one request of the append that is made in the name of `own`.
-    pub(crate) fn shard(&self, request: &Request, own: u16) -> u16 {
-        let Action::Run(call) = &request.action else { return own };
-        let near = &self.shards[usize::from(self.router.owner(call))];
-        near[usize::from(own) % near.len()]
+    /// If some machine has no reader, nearly every epoch takes that step anyway.
+    pub(crate) fn may_divide(&self) -> bool {
+        self.readers.are_on_every_machine()
+    }
+
+    /// The reader for one request of a divided append that is made in the name of the shard `own`.
+    pub(crate) fn reader(&self, request: &Request, own: u16) -> u16 {
+        self.root(request).map_or(own, |root| {
+            let near = self.readers.near(root);
+            near[usize::from(own) % near.len()]
+        })
+    }
+
+    /// The reader that takes a whole append in the shard `own`, if this is its first call.
+    pub(crate) fn taker(&self, request: &Request, own: u16) -> Option<u16> {
+        self.root(request).map(|root| self.readers.taker(own, Some(root)))
+    }
+
+    pub(crate) fn member(&self, reader: u16) -> &Member {
+        &self.members[usize::from(self.readers.worker(reader))]
+    }
+
+    fn root(&self, request: &Request) -> Option<WorkerIndex> {
+        let Action::Run(call) = &request.action else { return None };
+        Some(self.router.owner(call))
     }
 }

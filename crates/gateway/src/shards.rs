@@ -13,6 +13,7 @@
 //! some shard is always idle. While all are healthy, an append is only made in that shard's name, and its calls are
 //! [divided](crate::routing) among several.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,8 @@ use crate::tuning::TUNING;
 /// Where a record is in the log, and when it was appended.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RecordLocation {
-    shard: u16,
+    /// The [reader](epochwright_cluster::Readers) that should take it.
+    reader: u16,
     offset: Offset,
     since: EpochInstant,
 }
@@ -56,8 +58,7 @@ struct Shard {
     unhealthy_at: Option<Instant>,
     /// When an append last failed, in a log with one queue.
     failed_at: Option<Instant>,
-    /// The offset after the last executed record, and when an epoch last took input from this
-    /// shard.
+    /// The offset after the last executed record, and when that last moved.
     end: Offset,
     advanced: EpochInstant,
     /// The offset after this gateway's last append, or `None` if there was none or it failed.
@@ -78,6 +79,8 @@ impl Shard {
 
 pub(crate) struct Shards {
     shards: Vec<Shard>,
+    /// When an epoch last took input from each reader.
+    gave: BTreeMap<u16, EpochInstant>,
     has_one_queue: bool,
     /// When the newest append that has succeeded began.
     newest_success: Instant,
@@ -101,6 +104,7 @@ impl Shards {
         let (shards, turn) = (shards.collect(), turn % usize::from(count));
         Self {
             shards,
+            gave: BTreeMap::new(),
             has_one_queue,
             newest_success: now,
             turn,
@@ -185,12 +189,17 @@ impl Shards {
             None => (state.unhealthy_at, state.appended) = (Some(now), None),
         }
         let since = EpochInstant { time: now, epoch: self.epoch };
-        let locate = |&(shard, offset): &(u16, Offset)| {
-            let appended = &mut self.shards[usize::from(shard)].appended;
+        let locate = |&(reader, offset): &(u16, Offset)| {
+            let appended = &mut self.read_by(reader).appended;
             *appended = Some(offset + 1).max(*appended);
-            RecordLocation { shard, offset, since }
+            RecordLocation { reader, offset, since }
         };
         (append.submissions, offsets.map(|offsets| offsets.iter().map(locate).collect()))
+    }
+
+    fn read_by(&mut self, reader: u16) -> &mut Shard {
+        let count = self.count();
+        &mut self.shards[usize::from(reader) % count]
     }
 
     fn stall(&self) -> Duration {
@@ -213,12 +222,14 @@ impl Shards {
 
     pub(crate) fn observe(&mut self, cut: &Cut, now: Instant) {
         self.epoch = cut.epoch;
-        for ((number, shard), end) in (0..).zip(&mut self.shards).zip(&cut.ends) {
-            // An epoch may have taken only a part of a record.
-            if shard.end != *end || cut.inputs.iter().any(|(gave, _)| *gave == number) {
-                (shard.end, shard.advanced) = (*end, EpochInstant { time: now, epoch: cut.epoch });
-            }
+        let moment = EpochInstant { time: now, epoch: cut.epoch };
+        for (shard, end) in
+            self.shards.iter_mut().zip(&cut.ends).filter(|(it, end)| it.end != **end)
+        {
+            (shard.end, shard.advanced) = (*end, moment);
         }
+        // An epoch may have taken only a part of a record.
+        self.gave.extend(cut.inputs.iter().map(|(reader, _)| (*reader, moment)));
     }
 
     /// Returns the status of an append. A shard that epochs are skipping is marked as unhealthy.
@@ -228,14 +239,15 @@ impl Shards {
     }
 
     fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
-        let shard = &mut self.shards[usize::from(place.shard)];
+        let (epoch, gave) = (self.epoch, self.gave.get(&place.reader).copied());
+        let shard = self.read_by(place.reader);
         let long_ago = |moment: EpochInstant| {
             now - moment.time >= TUNING.append.skipped_after
-                && self.epoch > moment.epoch + TUNING.append.epochs_under_way
+                && epoch > moment.epoch + TUNING.append.epochs_under_way
         };
         if place.offset < shard.end {
             RecordStatus::Executed
-        } else if long_ago(place.since) && long_ago(shard.advanced) {
+        } else if long_ago(place.since) && long_ago(shard.advanced) && gave.is_none_or(long_ago) {
             shard.unhealthy_at = Some(now);
             RecordStatus::Skipped
         } else {

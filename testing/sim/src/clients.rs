@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::{Preview, near_shards, shard_reader};
+use epochwright_cluster::{Preview, Readers, View, first_call};
 use epochwright_engine::testing::OwnedCall;
 use epochwright_engine::{
     Action, Answer, Backlog, Batch, BatchWriter, GatewayId, Reply, Request, Router, Trend,
@@ -108,7 +108,7 @@ impl World {
 
     /// Mostly divides a record among shards that are read on its calls' machines. Otherwise it goes to any shard,
     /// as it does from a gateway that has yet to read the newest view.
-    fn route(&self, record: Bytes) -> BTreeMap<u16, Bytes> {
+    fn route(&self, record: Bytes) -> Vec<(u16, Bytes)> {
         let any = self.below(self.config.shards.into()) as u16;
         let view = self
             .log
@@ -117,26 +117,36 @@ impl World {
             .filter(|_| !self.one_in(self.config.strays_one_in))
             .cloned();
         let Some(view) = view else { return [(any, record)].into() };
-        let near = near_shards(&view, self.config.shards);
-        let application = crate::actions::extend(self, self.application.clone());
-        let router = Router::new(&*application, view.secret, view.placement);
+        let readers = Readers::of(&view, self.config.shards);
+        let router = self.router(&view);
         let (batch, mut records) =
             (Batch::verify(record).expect("a whole record"), BTreeMap::new());
         for request in batch.requests() {
-            let near =
-                request.action.call().map_or(&[][..], |it| &near[usize::from(router.owner(&it))]);
-            let shard = near.iter().cycle().nth(any.into()).unwrap_or(&any);
-            let record = records.entry(*shard).or_insert_with(|| BatchWriter::new(batch.gateway()));
+            let near = request.action.call().map_or(&[][..], |it| readers.near(router.owner(&it)));
+            let reader = near.iter().cycle().nth(any.into()).unwrap_or(&any);
+            let record =
+                records.entry(*reader).or_insert_with(|| BatchWriter::new(batch.gateway()));
             record.set_backlog(batch.backlog());
             record.push(&request);
         }
-        records.into_iter().map(|(shard, record)| (shard, record.finish().into())).collect()
+        records
+            .into_iter()
+            .map(|(to, record)| (readers.shard(to), record.finish().into()))
+            .collect()
+    }
+
+    fn router(&self, view: &View) -> Router {
+        let application = crate::actions::extend(self, self.application.clone());
+        Router::new(&*application, view.secret, view.placement.clone())
     }
 
     /// Appends a record, and mostly previews it too. Sometimes the gateway dies between the two.
     fn submit(self: &Rc<Self>, gateway: Node, shard: u16, record: Bytes) {
         let reader = self.log.borrow().staffed_view().map(|view| {
-            let index = shard_reader(shard, self.config.shards.into(), view.members.len());
+            let batch = Batch::verify(record.clone()).expect("a whole record");
+            let root = first_call(&batch).map(|call| self.router(view).owner(&call));
+            let readers = Readers::of(view, self.config.shards);
+            let index = readers.worker(readers.taker(shard, root));
             machine_of(&view.members[usize::from(index)])
         });
         if let Some(reader) = reader.filter(|_| !self.one_in(4)) {

@@ -95,6 +95,8 @@ use epochwright_engine::testing::RandomApplication;
 
 /// In seeds with this bit, the owners change several times a second, and some faults aim at that.
 pub const HANDOVER_SEEDS: u64 = 1 << 28;
+/// Runs of [`streams`] with this bit in their seeds mostly have more machines than shards.
+pub const FEW_SHARDS_SEEDS: u64 = 1 << 27;
 /// In seeds with this bit, a recovery has room for very few writes, and so saves them ahead.
 pub const CRAMPED_SEEDS: u64 = 1 << 29;
 /// In seeds with this bit, most types are placed by a prefix of their keys.

@@ -256,7 +256,11 @@ impl World {
                 if !counts {
                     return;
                 }
-                for (shard, records) in &cut.inputs {
+                for (reader, records) in &cut.inputs {
+                    let shard = &(reader % self.config.shards);
+                    if shard != reader {
+                        self.count("inputs from extra readers");
+                    }
                     let offsets = Vec::from_iter(records.iter().filter_map(InputRecord::offset));
                     if offsets.len() < records.len() {
                         self.count("late records in cuts");

@@ -13,7 +13,7 @@ use futures::future::{join, join_all};
 
 use crate::additions::nudge_clocks;
 use crate::world::World;
-use crate::{Run, events, scenario, timers};
+use crate::{FEW_SHARDS_SEEDS, Run, events, scenario, timers};
 
 /// The batches of one stream, and the streams of a run, since each call costs it time.
 const BATCHES: usize = 60;
@@ -36,7 +36,11 @@ pub fn streams(seed: u64, trace: bool) -> Run {
         // Hundreds of clients that repeat their calls would swamp epochs of one record.
         config.settings.epoch_bytes = Settings::default().epoch_bytes;
         config.streams = STREAMS;
-        (config.shards, config.strays_one_in) = (config.shards.max(8), 50);
+        config.strays_one_in = 50;
+        config.shards = match seed & FEW_SHARDS_SEEDS {
+            0 => config.shards.max(8),
+            _ => config.shards.min(3),
+        };
     };
     let play = async move |world: Rc<World>| {
         let usual = async {

@@ -56,6 +56,18 @@ fn epochs_without_an_opening_keep_every_promise() {
 }
 
 #[test]
+fn shards_with_several_readers_keep_every_promise() {
+    use epochwright_sim::{FEW_SHARDS_SEEDS, HANDOVER_SEEDS};
+    for first in [FEW_SHARDS_SEEDS, FEW_SHARDS_SEEDS | HANDOVER_SEEDS | ROOMY_SEEDS] {
+        let survey = survey_of(epochwright_sim::streams, first..first + 24, 5);
+        assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+        let counts = survey.counts;
+        assert!(counts["epochs that ran calls without an opening"] >= 100, "{counts:#?}");
+        assert!(counts["inputs from extra readers"] >= 100, "{counts:#?}");
+    }
+}
+
+#[test]
 fn applications_with_a_tiny_limit_keep_every_promise() {
     keep_every_promise(TINY_SEEDS..TINY_SEEDS + 24);
 }

@@ -5,6 +5,7 @@
 
 use epochwright_engine::Epoch;
 
+use crate::readers::MAX_READERS_PER_SHARD;
 use crate::{Cut, View};
 
 impl Cut {
@@ -16,9 +17,10 @@ impl Cut {
             self.ends.iter().zip(ends).all(|(new, old)| new >= old),
             "a shard's end went back after epoch {epoch}"
         );
+        let readers = MAX_READERS_PER_SHARD * self.ends.len();
         assert!(
-            self.inputs.iter().all(|(shard, _)| usize::from(*shard) < self.ends.len()),
-            "a cut has input from a shard without an end"
+            self.inputs.iter().all(|(reader, _)| usize::from(*reader) < readers),
+            "a cut has input from a reader that no view can have"
         );
         if let Some(checkpoint) = &self.checkpoint {
             assert!(checkpoint.epoch <= epoch, "a checkpoint is announced before its cut");

@@ -29,7 +29,7 @@ pub struct Cut {
     /// The hash of the previous cut, or 0.
     #[serde(rename = "_2")]
     pub previous: u128,
-    /// The shards that gave the epoch input, each with its records in the order taken.
+    /// The [readers](crate::Readers) that gave the epoch input, each with its records in the order taken.
     #[serde(rename = "_3", skip_serializing_if = "is_default")]
     pub inputs: Vec<(u16, Vec<InputRecord>)>,
     /// By shard: every record before this offset has run, in this epoch or an earlier one.

@@ -33,8 +33,8 @@ pub struct EpochInput {
     pub skips_opening: bool,
     /// Given by worker 0 alone, and passed on by the engine.
     pub stamp: Option<Stamp>,
-    /// The records of each shard that this worker reads, in order. A shard has exactly one reader,
-    /// is numbered below 256, and gives an epoch at most 32 MiB.
+    /// The records of each of this worker's readers, in order. A reader's number is on one worker only,
+    /// is below 256, and gives an epoch at most 32 MiB.
     pub shards: Vec<(u16, Vec<Batch>)>,
     /// Those of the shards' requests that are to be dropped. Empty in a replay.
     pub refusals: Refusals,

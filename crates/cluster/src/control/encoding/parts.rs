@@ -27,11 +27,14 @@ pub(crate) struct Label {
     /// Their entries of [`Cut::inputs`].
     #[serde(rename = "_2")]
     pub(crate) inputs: Vec<(u16, Vec<InputRecord>)>,
-    /// Each shard that they read, with its entry of [`Cut::ends`].
+    /// Each shard whose own reader they have, with that reader's end.
     #[serde(rename = "_3")]
     pub(crate) ends: Vec<(u16, u64)>,
     #[serde(rename = "_4")]
     pub(crate) outputs: Vec<Output>,
+    /// The same as `ends` for their [extra readers](crate::Readers). [`Cut::ends`] has each shard's lowest.
+    #[serde(rename = "_5", default)]
+    pub(crate) extra_ends: Vec<(u16, u64)>,
 }
 
 impl Label {
@@ -40,6 +43,7 @@ impl Label {
         self.inputs.extend(other.inputs);
         self.ends.extend(other.ends);
         self.outputs.extend(other.outputs);
+        self.extra_ends.extend(other.extra_ends);
     }
 
     /// The record of one of a cut's `count` parts. The first has the cut's `head`.
@@ -72,6 +76,10 @@ pub(super) fn decode_cut(body: &[u8]) -> Result<Cut, UnreadableRecord> {
         return Err(UnreadableRecord::Damaged);
     }
     (cut.inputs, cut.ends) = (all.inputs, all.ends.into_iter().map(|(_, end)| end).collect());
+    for (shard, extra) in all.extra_ends {
+        let end = cut.ends.get_mut(usize::from(shard)).ok_or(UnreadableRecord::Damaged)?;
+        *end = extra.min(*end);
+    }
     cut.outputs = cut.outputs.map(|_| all.outputs);
     // Worker 0 could not know whether anyone would write.
     let binds_version = cut.binds_version();
@@ -104,6 +112,7 @@ mod tests {
             inputs,
             ends: vec![(shard, 8 + u64::from(shard))],
             outputs: outputs.into(),
+            extra_ends: Vec::new(),
         }
     }
 
@@ -136,6 +145,15 @@ mod tests {
             ..head()
         };
         assert_eq!(join(2, &labels), Ok(ControlRecord::Cut(expected)));
+    }
+
+    #[test]
+    fn a_shard_ends_where_the_slowest_of_its_readers_does() {
+        let extra = |extra_ends| Label { view: 2, epoch: 5, extra_ends, ..Label::default() };
+        let join = |extra| join(3, &[extra, label(0, &[]), label(1, &[])]);
+        let Ok(ControlRecord::Cut(cut)) = join(extra(vec![(0, 10), (1, 6)])) else { panic!() };
+        assert_eq!(cut.ends, [8, 6]);
+        assert_eq!(join(extra(vec![(2, 0)])), Err(UnreadableRecord::Damaged));
     }
 
     #[test]

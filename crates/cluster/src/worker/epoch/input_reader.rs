@@ -14,6 +14,8 @@
 //! - A shard may stall, or a gateway may die before its append, and the replies of all later epochs
 //!   would then wait. So the reader reports a late record in full, and the cut contains it. If it
 //!   reaches the shard after all, it is treated as a repeat.
+//! - Several [readers](crate::Readers) may divide a shard's records among them, once the view runs new epochs.
+//!   A replay takes them all from the shard's own reader.
 
 use std::time::Duration;
 
@@ -24,10 +26,10 @@ use super::shard::Shard;
 use crate::control::encoding::parts::Label;
 use crate::exchange::Routes;
 use crate::overload::{EpochSizer, Usage};
-use crate::worker::{Context, Effect, Halt, Wake};
-use crate::{Cut, Preview, View, Wait, shard_reader};
+use crate::worker::{Context, Halt, Wake};
+use crate::{Cut, Preview, Readers, View, Wait, shard_reader};
 
-/// An epoch's records, by shard.
+/// An epoch's records, by reader.
 pub(crate) type Input = Vec<(u16, Vec<Batch>)>;
 
 #[derive(Default)]
@@ -39,20 +41,43 @@ pub(crate) struct InputReader {
 
 /// Those of the shards, with their offsets, that `me` reads in `view`.
 pub(crate) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
-    let all = (0..).zip(offsets.iter().copied());
-    all.filter(|(shard, _)| shard_reader(*shard, offsets.len(), view.members.len()) == me).collect()
+    let readers = Readers::of(view, offsets.len() as u16);
+    readers.at(me).map(|it| readers.shard(it)).map(|it| (it, offsets[usize::from(it)])).collect()
 }
 
 impl InputReader {
-    /// Starts reading at `from`, which has an offset for every shard, and forgets what was read before.
+    /// Starts the shards' own readers at `from`, which has an offset for every shard, and forgets what was read before.
     pub(crate) fn open(&mut self, cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) {
         let is_reopened = !std::mem::take(&mut self.shards).is_empty();
-        for (number, from) in shards_of(view, me, from) {
-            cx.effects.push_back(Effect::ReadShard { view: view.number, shard: number, from });
-            let mut shard = Shard::new(number, from);
+        let is_own = |shard| shard_reader(shard, from.len(), view.members.len()) == me;
+        for (number, from) in (0..).zip(from).filter(|(number, _)| is_own(*number)) {
+            let mut shard = Shard::open(cx, view.number, number, *from);
             shard.is_reopened = is_reopened;
             self.shards.push(shard);
         }
+    }
+
+    /// Call this when a recovery ends.
+    pub(crate) fn begin_new_epochs(&mut self, cx: &mut Context, view: &View, me: WorkerIndex) {
+        let readers = Readers::of(view, cx.identity.shards);
+        let ends = cx.ends_after(cx.history.last_epoch()).expect("the last cut is kept");
+        for reader in readers.at(me).filter(|it| readers.is_shared(readers.shard(*it))) {
+            let number = readers.shard(reader);
+            if reader != number {
+                self.shards.push(Shard::open(cx, view.number, number, ends[usize::from(number)]));
+            }
+            self.shard(number).expect("it is open").divide(readers.clone(), reader);
+        }
+        let time = cx.now.elapsed.saturating_sub(cx.settings.overload.hopeless_wait);
+        for shard in &mut self.shards {
+            shard.begin_new_epochs(cx, ends[usize::from(shard.number)]);
+            shard.note_stale(time);
+        }
+    }
+
+    /// Whether it has passed records of other readers, so that only its next report can move a shard's end.
+    pub(crate) fn holds_an_end_back(&self) -> bool {
+        self.shards.iter().any(Shard::holds_end_back)
     }
 
     pub(crate) fn accept(
@@ -69,9 +94,9 @@ impl InputReader {
         accepted.map_err(|detail| Halt::InputLog { shard: number, detail })
     }
 
-    pub(crate) fn preview(&mut self, preview: Preview, read_at: Duration, shards: u16) {
+    pub(crate) fn preview(&mut self, cx: &Context, preview: Preview, read_at: Duration) {
         if let Some(shard) = self.shard(preview.shard) {
-            shard.preview(preview, read_at, shards);
+            shard.preview(cx, preview, read_at);
         }
     }
 
@@ -98,17 +123,11 @@ impl InputReader {
         let (mut input, mut refusals) = (Input::new(), Refusals::new());
         for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty()) {
             let (batches, shed) = shard.take_share(cx, size, &mut self.usage);
-            let refusal = |(index, refusal)| ((shard.number, index), refusal);
+            let refusal = |(index, refusal)| ((shard.reader, index), refusal);
             refusals.append(&mut shed.into_iter().map(refusal).collect());
-            input.push((shard.number, batches));
+            input.push((shard.reader, batches));
         }
         (input, refusals)
-    }
-
-    /// Call this when a recovery ends.
-    pub(crate) fn note_stale(&mut self, cx: &Context) {
-        let time = cx.now.elapsed.saturating_sub(cx.settings.overload.hopeless_wait);
-        self.shards.iter_mut().for_each(|shard| shard.note_stale(time));
     }
 
     /// Has the next shares send back all calls that are waiting now.
@@ -121,29 +140,37 @@ impl InputReader {
         self.shards.iter_mut().for_each(|shard| shard.take_nothing(&mut self.usage));
     }
 
-    /// Assigns the oldest input that has no epoch to `epoch`, and returns its shards. The input may have waited to be
+    /// Assigns the oldest input that has no epoch to `epoch`, and returns its readers. The input may have waited to be
     /// screened.
     pub(crate) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {
         let numbers = Vec::from_iter(share.iter().map(|(number, _)| *number));
-        let giving = self.shards.iter_mut().filter(|shard| numbers.contains(&shard.number));
+        let giving = self.shards.iter_mut().filter(|shard| numbers.contains(&shard.reader));
         giving.for_each(|shard| shard.give(epoch));
         numbers
     }
 
     /// Takes a logged epoch's input, once all of it is here.
     pub(crate) fn take_cut(&mut self, cx: &mut Context, cut: &Cut) -> Option<Input> {
-        let part = |shard: &Shard| {
-            let listed = cut.inputs.iter().find(|(number, _)| *number == shard.number);
-            listed.map(|(_, records)| (&records[..], cut.ends[usize::from(shard.number)]))
+        let listed = |shard: u16| {
+            let all = cut.inputs.iter();
+            all.filter(move |(reader, _)| usize::from(*reader) % cut.ends.len() == shard.into())
         };
+        let end = |shard: &Shard| cut.ends[usize::from(shard.number)];
         let mut giving =
-            Vec::from_iter(self.shards.iter_mut().filter_map(|shard| Some((part(shard)?, shard))));
-        let is_here =
-            giving.iter_mut().all(|((records, end), shard)| shard.reach(cx, records, *end));
-        let taken = giving
-            .into_iter()
-            .map(|((records, end), shard)| (shard.number, shard.take_listed(cx, records, end)));
-        is_here.then(|| taken.collect())
+            Vec::from_iter(self.shards.iter_mut().filter(|it| listed(it.number).next().is_some()));
+        let is_here = giving.iter_mut().all(|shard| {
+            listed(shard.number).all(|(_, records)| shard.reach(cx, records, end(shard)))
+        });
+        is_here.then(|| {
+            let mut input = Input::new();
+            for shard in giving {
+                for (reader, records) in listed(shard.number) {
+                    input.push((*reader, shard.listed(cx, records)));
+                }
+                shard.forget_before(cx, end(shard));
+            }
+            input
+        })
     }
 
     /// Adds the input of the label's epoch, which has finished, and where each shard ends after it. Returns

@@ -23,7 +23,7 @@ pub struct PeerSummary {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EpochStatus {
-    /// The shards that give this epoch input.
+    /// The [readers](crate::Readers) that give this epoch input.
     pub(crate) shards: Vec<u16>,
     /// Some worker lets calls or timers run in this epoch, be they new or deferred.
     pub(crate) may_write: bool,

@@ -277,7 +277,7 @@ impl World {
                 format!("intent for view {}{}", view.number, if ready { ", ready" } else { "" })
             }
             ControlRecord::Cut(cut) => {
-                let ends = |shard: u16| cut.ends[usize::from(shard)];
+                let ends = |shard: u16| cut.ends[usize::from(shard) % cut.ends.len()];
                 let is_plain = cut.inputs.iter().all(|(shard, records)| {
                     let last = (0..ends(*shard)).rev().take(records.len()).map(Some);
                     records.iter().rev().map(InputRecord::offset).eq(last)

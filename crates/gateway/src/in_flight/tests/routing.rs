@@ -1,6 +1,6 @@
 //! Appends that are divided among the shards of their calls' machines.
 
-use epochwright_cluster::{Member, View, shard_reader};
+use epochwright_cluster::{Member, Readers, View};
 use epochwright_engine::{Placement, Router, Secret};
 
 use super::*;
@@ -10,7 +10,7 @@ use crate::shards::Shards;
 fn view(machines: u16) -> View {
     let member = |n| Member { address: format!("{}:{n}", n / 2), ..Member::default() };
     let (members, placement) =
-        ((0..2 * machines).map(member).collect(), Placement::even(64, 2 * machines));
+        ((0..2 * machines).map(member).collect(), Placement::even(1024, 2 * machines));
     View {
         number: 1,
         members,
@@ -35,30 +35,52 @@ fn submit_calls(in_flight: &mut InFlight, to: &mpsc::UnboundedSender<Chunk>, now
 }
 
 #[test]
-fn each_call_goes_to_a_shard_that_is_read_on_its_roots_machine() {
-    let (now, (client, _chunks), view) = (Instant::now(), mpsc::unbounded(), view(3));
-    let router = Router::new(&TwoFunctions(functions()), view.secret, view.placement.clone());
-    let mut in_flight = following(&view, now);
-    submit_calls(&mut in_flight, &client, now);
-    let (_, records) = in_flight.next_append(now).unwrap();
-    assert_eq!(records.len(), 3);
-    let mut calls = 0;
-    for (shard, record) in records {
-        for request in Batch::verify(record.into()).unwrap().requests() {
-            let root = router.owner(&request.action.call().unwrap());
-            assert_eq!(root / 2, shard_reader(shard, SHARDS.into(), 6) / 2);
-            calls += 1;
+fn each_call_goes_to_a_reader_on_its_roots_machine() {
+    for machines in [3, SHARDS + 1, 3 * SHARDS] {
+        let (now, (client, _chunks), view) = (Instant::now(), mpsc::unbounded(), view(machines));
+        let router = Router::new(&TwoFunctions(functions()), view.secret, view.placement.clone());
+        let (mut in_flight, readers) = (following(&view, now), Readers::of(&view, SHARDS));
+        submit_calls(&mut in_flight, &client, now);
+        let (_, records) = in_flight.next_append(now).unwrap();
+        assert_eq!(records.len(), machines.into());
+        let mut calls = 0;
+        for (reader, record) in records {
+            for request in Batch::verify(record.into()).unwrap().requests() {
+                let root = router.owner(&request.action.call().unwrap());
+                assert_eq!(root / 2, readers.worker(reader) / 2);
+                assert_eq!(readers.taker(reader % SHARDS, Some(root)), reader);
+                calls += 1;
+            }
         }
+        assert_eq!(calls, 200);
     }
-    assert_eq!(calls, 200);
 }
 
 #[test]
-fn an_append_stays_whole_if_some_machine_reads_no_shard() {
+fn an_append_stays_whole_if_some_machine_has_no_reader() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
-    let mut in_flight = following(&view(SHARDS + 1), now);
+    let mut in_flight = following(&view(4 * SHARDS + 1), now);
     submit_calls(&mut in_flight, &client, now);
     assert_eq!(tickets(in_flight.next_record(now).unwrap().1).len(), 200);
+}
+
+#[test]
+fn calls_for_an_extra_reader_that_is_stuck_are_sent_again_while_the_shards_own_reader_goes_on() {
+    let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = following(&view(SHARDS + 1), start);
+    submit_calls(&mut in_flight, &client, start);
+    let (own, records) = in_flight.next_append(start).unwrap();
+    let offsets = Vec::from_iter(records.iter().map(|(reader, _)| (*reader, 0)));
+    in_flight.finish_append(own, Some(&offsets), start);
+
+    let mut ends = [1; SHARDS as usize];
+    ends[0] = 0;
+    let (now, inputs) = (start + TUNING.append.skipped_after, vec![(0, Vec::new())]);
+    in_flight.advance(Some(&Cut { epoch: 100, inputs, ..cut(ends) }), now);
+    let (shard, records) = in_flight.next_append(now).unwrap();
+    let [(_, record)] = records.try_into().unwrap();
+    assert_ne!(shard, 0);
+    assert_eq!(tickets(record).len(), 200);
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl Running {
             carryover.meter.restart(cx);
         }
         cx.engine.forget_writes();
-        membership.input_reader.note_stale(cx);
+        membership.input_reader.begin_new_epochs(cx, &membership.view, membership.me);
         let has_isolated_retries = cx.history.log().decisions().has_isolated_retries();
         let is_at_risk = replay
             > if has_isolated_retries {

@@ -65,6 +65,8 @@ impl Running {
         let tasks = [
             (is_screening || self.schedule.has_unreported_save() || self.publisher.has_news())
                 .then(|| self.last_start + NEWS_DELAY),
+            (self.membership.input_reader.holds_an_end_back() && self.unconfirmed.is_empty())
+                .then(|| self.last_start + NEWS_DELAY),
             self.schedule.due(settings).filter(|_| first),
             self.timers.due.filter(|_| {
                 parts.has_log_space() && self.admission.takes_input(cx, self.is_draining(cx, parts))
