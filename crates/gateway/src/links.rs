@@ -5,7 +5,7 @@
 //! unreachable, another member relays its replies. Members either reach each other or one of them
 //! is evicted, so a gateway that reaches any member gets the replies of all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Instant;
 
@@ -15,7 +15,7 @@ use epochwright_cluster::{
 };
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
-use futures::{FutureExt, SinkExt, TryStreamExt};
+use futures::{FutureExt, SinkExt, TryFutureExt, TryStreamExt};
 use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
@@ -84,6 +84,7 @@ pub(crate) async fn maintain(
 ) {
     let mut tasks = JoinSet::new();
     let mut links = BTreeMap::<Member, AbortHandle>::new();
+    let reached = watch::Sender::default();
     while view.changed().await.is_ok() {
         view.mark_unchanged();
         // Those that own nothing may do so after the next handover.
@@ -94,12 +95,12 @@ pub(crate) async fn maintain(
             tasks.spawn(sleep(TUNING.replies.overdue_after_break).map(move |()| link.abort()));
         }
         while tasks.try_join_next().is_some() {}
+        reached.send_modify(|all: &mut BTreeSet<_>| all.retain(|it| members.contains(it)));
         for member in members {
             let link = |member: &Member| {
                 let (workers, view, events) = (workers.clone(), view.clone(), events.clone());
-                tasks.spawn(
-                    WorkerLink { workers, gateway, member: member.clone(), view, events }.run(),
-                )
+                let (member, reached) = (member.clone(), reached.clone());
+                tasks.spawn(WorkerLink { workers, gateway, member, view, reached, events }.run())
             };
             links.entry(member).or_insert_with_key(link);
         }
@@ -113,6 +114,8 @@ struct WorkerLink {
     gateway: GatewayId,
     member: Member,
     view: watch::Receiver<Vec<Member>>,
+    /// The workers to which the gateway has a direct connection.
+    reached: watch::Sender<BTreeSet<Member>>,
     events: mpsc::Sender<LinkEvent>,
 }
 
@@ -120,11 +123,14 @@ impl WorkerLink {
     async fn run(self) {
         loop {
             let handshake = Handshake::Gateway(self.gateway);
-            let direct =
-                self.receive_replies(dial(&self.workers, &handshake, &self.member.address)).await;
+            let dialling = dial(&self.workers, &handshake, &self.member.address).inspect_ok(|_| {
+                self.reached.send_modify(|all| _ = all.insert(self.member.clone()))
+            });
+            let direct = self.receive_replies(dialling).await;
+            self.reached.send_modify(|all| _ = all.remove(&self.member));
             // A worker that closed the connection is reachable, and needs no relay.
             if direct.kind() != io::ErrorKind::UnexpectedEof
-                && let Some(through) = self.choose_relay()
+                && let Some(through) = self.relay()
             {
                 tokio::select! {
                     _ = self.receive_replies(self.connect_through_relay(&through)) => {}
@@ -158,11 +164,8 @@ impl WorkerLink {
         }
     }
 
-    /// Picks another member at random, because any of them may be unreachable too.
-    fn choose_relay(&self) -> Option<Member> {
-        let members = self.view.borrow();
-        let others = Vec::from_iter(members.iter().filter(|member| **member != self.member));
-        others.choose(&mut rand::rng()).copied().cloned()
+    fn relay(&self) -> Option<Member> {
+        choose_relay(&self.member, &self.view.borrow(), &self.reached.borrow())
     }
 
     async fn connect_through_relay(&self, through: &Member) -> io::Result<Frames> {
@@ -186,6 +189,15 @@ impl WorkerLink {
             }
         }
     }
+}
+
+/// Picks another member that the gateway reaches, or else any other. It does so at random, because a connection
+/// may have failed unnoticed.
+fn choose_relay(to: &Member, members: &[Member], reached: &BTreeSet<Member>) -> Option<Member> {
+    let (reached, unreached): (Vec<_>, _) =
+        members.iter().filter(|it| *it != to).partition(|it| reached.contains(it));
+    let pick = |some: &[&Member]| some.choose(&mut rand::rng()).copied().cloned();
+    pick(&reached).or_else(|| pick(&unreached))
 }
 
 type Frames = Framed<Link, LengthDelimitedCodec>;
@@ -220,4 +232,15 @@ async fn forward_frames(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> i
             Err(_) => return io::ErrorKind::TimedOut.into(),
         }
     }
+}
+
+#[test]
+fn a_relay_is_a_worker_that_the_gateway_reaches_if_there_is_one() {
+    let all = Vec::from_iter((0..6).map(|incarnation| Member { incarnation, ..Member::default() }));
+    let choices = |reached: &[Member]| {
+        let reached = BTreeSet::from_iter(reached.iter().cloned());
+        BTreeSet::from_iter((0..1000).flat_map(|_| choose_relay(&all[0], &all, &reached)))
+    };
+    assert!(choices(&all[4..]).iter().eq(&all[4..]));
+    assert!(choices(&all[..1]).iter().eq(&all[1..]));
 }
