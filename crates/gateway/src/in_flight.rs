@@ -248,6 +248,7 @@ impl InFlight {
             (taker.unwrap_or(reader), record.finish())
         }));
         self.shards.begin(shard, numbers, now);
+        self.shards.divided(records.len());
         self.metrics.appended_calls.inc_by(requests as u64);
         Some((shard, records))
     }

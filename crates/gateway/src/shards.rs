@@ -11,7 +11,7 @@
 //! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
 //! Such a log also shares one fsync among all waiting appends. So they are spaced only enough that
 //! some shard is always idle. While all are healthy, an append is only made in that shard's name, and its calls are
-//! [divided](crate::routing) among several.
+//! [divided](crate::routing) among several. Each of its records costs messages, so they are then spaced further.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -86,6 +86,8 @@ pub(crate) struct Shards {
     newest_success: Instant,
     turn: usize,
     last_append: Instant,
+    /// How many records that append had.
+    last_records: usize,
     usual_latency: Duration,
     epoch: Epoch,
 }
@@ -109,6 +111,7 @@ impl Shards {
             newest_success: now,
             turn,
             last_append: now,
+            last_records: 1,
             usual_latency: Duration::ZERO,
             epoch: 0,
         }
@@ -126,7 +129,9 @@ impl Shards {
             true => ((self.count() as u32 * 3 / 4).max(2), TUNING.append.min_shared_spacing),
             false => (2, TUNING.append.min_spacing),
         };
-        let spacing = (self.usual_latency / parts).clamp(least, TUNING.append.max_spacing);
+        // Waiting grows with the spacing, and messages with the records divided by it. This keeps their sum least.
+        let spacing = (self.usual_latency / parts).mul_f64((self.last_records as f64).sqrt());
+        let spacing = spacing.clamp(least, TUNING.append.max_spacing);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
@@ -145,6 +150,11 @@ impl Shards {
         self.shards[index].append = Some(Append { submissions, began: now, stalled: false });
         self.turn = (index + 1) % self.shards.len();
         self.last_append = now;
+    }
+
+    /// Notes that the append which has just begun has this many records.
+    pub(crate) fn divided(&mut self, records: usize) {
+        self.last_records = records;
     }
 
     /// Whether an append may have a record for every shard. Each would otherwise cost an fsync, or be
@@ -301,6 +311,19 @@ mod tests {
             left
         };
         assert_eq!([false, true].map(|it| (records(it) + 5) / 10), [17, 50]);
+    }
+
+    #[test]
+    fn an_append_with_four_records_is_followed_after_twice_the_time() {
+        let now = Instant::now();
+        let mut shards = Shards::new(8, true, 0, now);
+        shards.usual_latency = Duration::from_millis(6);
+        shards.begin(0, Vec::new(), now);
+        let spacings = [1, 4].map(|records| {
+            shards.divided(records);
+            shards.spaced_until(now).unwrap() - now
+        });
+        assert_eq!(spacings, [1, 2].map(Duration::from_millis));
     }
 
     #[test]
