@@ -42,6 +42,11 @@ pub(crate) struct Report {
 }
 
 impl PeerMessage {
+    /// Whether it need not wake its receiver. A spoke's report follows its replies, which are held until its cut.
+    pub fn can_wait(&self) -> bool {
+        matches!(self.payload, Payload::Replies { .. })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }

@@ -58,8 +58,9 @@ impl Link {
     }
 
     pub(super) fn tell(&mut self, note: &PeerMessage) -> io::Result<()> {
+        let can_wait = note.can_wait() && self.outbound.pieces.is_empty();
         self.outbound.push_note(note);
-        self.flush()
+        if can_wait { self.write() } else { self.flush() }
     }
 
     /// Reads and writes what it can. `ending` says that the poll has signalled the connection's end. A
