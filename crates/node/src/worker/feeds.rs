@@ -27,6 +27,8 @@ use crate::tuning::TUNING;
 
 pub(super) struct Feeds {
     own: watch::Sender<Feed>,
+    /// The outputs that have yet to be added to that.
+    held: Vec<FedOutput>,
     links: Links,
     inbox: Inbox,
     /// By the owner's incarnation.
@@ -54,16 +56,25 @@ impl Feeds {
     pub(super) fn new(links: Links, inbox: Inbox, settings: &Settings) -> Self {
         let own = watch::Sender::new(Feed::new(settings.unconfirmed_bytes));
         let buffer = vec![0; TUNING.network.feed_buffer_bytes].into();
-        let (followed, due, milestone, is_active) = Default::default();
-        Self { own, links, inbox, followed, due, milestone, is_active, buffer }
+        let (held, followed, due, milestone, is_active) = Default::default();
+        Self { own, held, links, inbox, followed, due, milestone, is_active, buffer }
     }
 
     pub(super) fn own(&self) -> watch::Receiver<Feed> {
         self.own.subscribe()
     }
 
-    pub(super) fn push(&self, output: FedOutput) {
-        self.own.send_modify(|feed| feed.push(output, ORIGIN.elapsed()));
+    /// Holds an output until [`release`](Self::release).
+    pub(super) fn push(&mut self, output: FedOutput) {
+        self.held.push(output);
+    }
+
+    /// Call it when the engine thread's core is about to be free. All engines of a machine end an epoch
+    /// together and go on to the next, so sending their outputs at once would keep some of them off their cores.
+    pub(super) fn release(&mut self) {
+        for output in self.held.drain(..) {
+            self.own.send_modify(|feed| feed.push(output, ORIGIN.elapsed()));
+        }
     }
 
     pub(super) fn expire(&self) {
