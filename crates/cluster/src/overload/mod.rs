@@ -81,6 +81,8 @@ pub struct Scheduler {
     missed_epochs: u32,
     /// The last epoch began with the oldest record, though that was late.
     has_served_oldest: bool,
+    /// The calls that it has started over about the last [`Tuning::hold`], and when it last started any.
+    started: (f64, Duration),
 }
 
 impl Scheduler {
@@ -118,8 +120,13 @@ impl Scheduler {
             }
         }
         // The count of backlogged shards is two epochs old, so only then does it include this one.
-        let shards =
-            if self.backlogged_epochs > 2 { sizer.backlogged_shards } else { sizer.shards };
+        // Before that it gets at least its recent part of all calls, since a hot root's all come to one machine.
+        let age = now.saturating_sub(self.started.1).div_duration_f64(sizer.tuning.hold);
+        let (recent, before) = (self.started.0 * (-age).exp(), usage.started);
+        let shards = match self.backlogged_epochs > 2 {
+            true => sizer.backlogged_shards,
+            false => (sizer.started() / recent.max(1.0)).clamp(1.0, sizer.shards),
+        };
         let missed = std::mem::take(&mut self.missed_epochs).min(SAVED_EPOCHS);
         let part = f64::from(1 + missed) / shards;
         let quota = sizer.quota(false) * part;
@@ -148,6 +155,7 @@ impl Scheduler {
             }
         }
 
+        self.started = (recent + (usage.started - before) as f64, now);
         let is_backlogged = usage.add_queue(queue.iter().map(|record| &**record));
         usage.refused += selection.shed.len() as u64 + std::mem::take(&mut self.throttled);
         self.backlogged_epochs = if is_backlogged { self.backlogged_epochs + 1 } else { 0 };

@@ -228,6 +228,12 @@ impl EpochSizer {
         part * self.spent.get(&function).unwrap_or(&0.0) >= self.most_spent * HEAVY_SHARE
     }
 
+    /// The calls that all readers have started over about the last [`Tuning::hold`]. Until that says enough about
+    /// their parts, it is more.
+    pub(super) fn started(&self) -> f64 {
+        (self.served + self.other_calls).max(self.quota(false) * self.shards)
+    }
+
     fn has_excess(&self) -> bool {
         self.excess > self.served * self.tuning.overloaded_flow_refusals
     }
