@@ -60,6 +60,7 @@ pub(super) const AREAS: &[Area] = &[
     handovers::AREA,
     openings::AREA,
     openings::EXCHANGE,
+    openings::READERS,
     repeats::AREA,
     repeats::COUNTED,
     commit::AREA,

@@ -23,6 +23,30 @@ pub(super) const EXCHANGE: Area = Area {
 };
 
 #[rustfmt::skip]
+pub(super) const READERS: Area = Area {
+    name: "extra readers",
+    finder: Finder::Seeds { flags: "--streams", first: 1 << 27 },
+    mutants: &[
+        Mutant {
+            bug: "a shard ends where its own reader does",
+            edits: &[("cluster/src/control/encoding/parts.rs", "*end = extra.min(*end);", "let _ = (end, extra);")],
+        },
+        Mutant {
+            bug: "a replay leaves out the input of extra readers",
+            edits: &[("cluster/src/worker/epoch/input_reader.rs", "reader % cut.ends.len() as u16 == shard", "*reader == shard")],
+        },
+        Mutant {
+            bug: "a replay puts an extra reader's calls in the order of the shard's own",
+            edits: &[("cluster/src/worker/epoch/input_reader.rs", "input.push((*reader,", "input.push((reader % cut.ends.len() as u16,")],
+        },
+        Mutant {
+            bug: "a record for an extra reader is left to it although it does not read",
+            edits: &[("cluster/src/worker/epoch/shard.rs", "readers.taker(self.number, root) == self.reader", "readers.taker(self.number, root) == self.reader && self.reader == self.number")],
+        },
+    ],
+};
+
+#[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "an epoch without an opening takes calls for other machines",

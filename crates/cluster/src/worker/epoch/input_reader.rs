@@ -153,7 +153,7 @@ impl InputReader {
     pub(crate) fn take_cut(&mut self, cx: &mut Context, cut: &Cut) -> Option<Input> {
         let listed = |shard: u16| {
             let all = cut.inputs.iter();
-            all.filter(move |(reader, _)| usize::from(*reader) % cut.ends.len() == shard.into())
+            all.filter(move |(reader, _)| reader % cut.ends.len() as u16 == shard)
         };
         let end = |shard: &Shard| cut.ends[usize::from(shard.number)];
         let mut giving =

@@ -42,7 +42,7 @@ fn each_call_goes_to_a_reader_on_its_roots_machine() {
         let (mut in_flight, readers) = (following(&view, now), Readers::of(&view, SHARDS));
         submit_calls(&mut in_flight, &client, now);
         let (_, records) = in_flight.next_append(now).unwrap();
-        assert_eq!(records.len(), machines.into());
+        assert_eq!(records.len(), usize::from(machines));
         let mut calls = 0;
         for (reader, record) in records {
             for request in Batch::verify(record.into()).unwrap().requests() {
