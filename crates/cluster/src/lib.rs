@@ -60,3 +60,13 @@ pub use messages::worker_frame::WorkerFrame;
 pub use messages::worker_stats::{HotEntity, Recovery, StragglerSteps, WorkerStats};
 pub use readers::{Readers, first_call, shard_reader};
 pub use tuning::{Service, TUNING, Tuning};
+
+/// For measuring only. A change is off if `OFF` names it, and in every odd second of the wall clock if `FLIP` does.
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "for measuring only")]
+pub fn is_off(change: &str) -> bool {
+    static NAMED: std::sync::LazyLock<[String; 2]> = std::sync::LazyLock::new(|| {
+        ["OFF", "FLIP"].map(|it| std::env::var(it).unwrap_or_default())
+    });
+    let is_odd = || std::time::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_secs() % 2 == 1);
+    NAMED[0].contains(change) || NAMED[1].contains(change) && is_odd()
+}

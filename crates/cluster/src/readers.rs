@@ -42,7 +42,9 @@ impl Readers {
                 workers.push(worker);
             }
         }
-        if workers.len() > MAX_READERS.min(MAX_READERS_PER_SHARD * usize::from(shards)) {
+        if crate::is_off("extra")
+            || workers.len() > MAX_READERS.min(MAX_READERS_PER_SHARD * usize::from(shards))
+        {
             workers.truncate(shards.into());
         }
         let near = |hub: &usize| {

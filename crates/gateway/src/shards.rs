@@ -154,13 +154,15 @@ impl Shards {
 
     /// Notes that the append which has just begun has this many records.
     pub(crate) fn divided(&mut self, records: usize) {
-        self.last_records = records;
+        self.last_records = if epochwright_cluster::is_off("spacing") { 1 } else { records };
     }
 
     /// Whether an append may have a record for every shard. Each would otherwise cost an fsync, or be
     /// held up by one shard that is in trouble.
     pub(crate) fn may_divide(&self, now: Instant) -> bool {
-        self.has_one_queue && self.are_healthy(now)
+        (self.has_one_queue || epochwright_cluster::is_off("lone"))
+            && self.are_healthy(now)
+            && !epochwright_cluster::is_off("routing")
     }
 
     fn are_healthy(&self, now: Instant) -> bool {

@@ -125,6 +125,7 @@ impl Scheduler {
         let (recent, before) = (self.started.0 * (-age).exp(), usage.started);
         let shards = match self.backlogged_epochs > 2 {
             true => sizer.backlogged_shards,
+            false if crate::is_off("quota") => sizer.shards,
             false => (sizer.started() / recent.max(1.0)).clamp(1.0, sizer.shards),
         };
         let missed = std::mem::take(&mut self.missed_epochs).min(SAVED_EPOCHS);

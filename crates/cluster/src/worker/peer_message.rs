@@ -44,7 +44,7 @@ pub(crate) struct Report {
 impl PeerMessage {
     /// Whether it need not wake its receiver. A spoke's report follows its replies, which are held until its cut.
     pub fn can_wait(&self) -> bool {
-        matches!(self.payload, Payload::Replies { .. })
+        matches!(self.payload, Payload::Replies { .. }) && !crate::is_off("quiet")
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -67,6 +67,9 @@ impl Feeds {
     /// Holds an output until [`release`](Self::release).
     pub(super) fn push(&mut self, output: FedOutput) {
         self.held.push(output);
+        if epochwright_cluster::is_off("feeds") {
+            self.release();
+        }
     }
 
     /// Call it when the engine thread's core is about to be free. All engines of a machine end an epoch
