@@ -68,5 +68,22 @@ pub fn is_off(change: &str) -> bool {
         ["OFF", "FLIP"].map(|it| std::env::var(it).unwrap_or_default())
     });
     let is_odd = || std::time::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_secs() % 2 == 1);
-    NAMED[0].contains(change) || NAMED[1].contains(change) && is_odd()
+    static LIVE: std::sync::LazyLock<std::sync::Arc<std::sync::RwLock<String>>> =
+        std::sync::LazyLock::new(|| {
+            let live = std::sync::Arc::new(std::sync::RwLock::new(String::new()));
+            if let Ok(file) = std::env::var("OFF_FILE") {
+                let live = live.clone();
+                std::thread::spawn(move || {
+                    loop {
+                        let text = std::fs::read_to_string(&file).unwrap_or_default();
+                        *live.write().unwrap() = text;
+                        std::thread::sleep(std::time::Duration::from_millis(200));
+                    }
+                });
+            }
+            live
+        });
+    LIVE.read().unwrap().contains(change)
+        || NAMED[0].contains(change)
+        || NAMED[1].contains(change) && is_odd()
 }
