@@ -15,5 +15,5 @@ for OFF in extra ${NEW:+lone}; do export OFF; echo -n "[$OFF] "
   up $L up --workers 12; warm; b lone . $SALE; down
   up epochwright up python/examples/larkspur.py --workers 20 --gateways 4; G=$G,http://127.0.0.1:15002,http://127.0.0.1:15003; RATE=100k warm; b py . sale --rate 200k --duration 4s; down
   (cd examples/shop; timeout 90 python compare.py --systems epochwright --rounds 1 --rates 15000 --seconds 4 --p99-ms 3000 --up '--workers 20' --only-answers 2>&1 | tail -1 | tr -s ' ' | cut -c1-100 | sed 's/^/shop /' | tr '\n' ';')
-  up tpcc up --workers 20; T="timeout 60 tpcc-bench --dir $D/c --warehouses 40 --items 10000 --customers 300"; $T populate >/dev/null 2>&1; $T run 10000:1s 20000:3s 2>&1 | tail -4 | tr -s ' ' | cut -c1-70 | tr '\n' '|'; down; echo
+  up tpcc up --workers 20; T="timeout 60 tpcc-bench --dir $D/c --warehouses 40 --items 10000 --customers 300"; $T populate >/dev/null 2>&1; $T run 10000:1s >/dev/null 2>&1; $T run 20000:3s 2>&1 | tail -1 | tr -s " " | cut -c1-80 | tr "\n" "|"; down; echo
 done 2>/dev/null; echo "${SECONDS}s"
