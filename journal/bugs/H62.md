@@ -35,4 +35,6 @@ So the lane now sheds a function's other calls in the epoch that sets one of the
 
 **A third fix** puts the check into a method's inner functions too, and into the arguments of `format!`, `json!`, `vec!` and `write!`. The test is `loops_in_macros_and_inner_functions_can_be_interrupted`.
 
-**Still open.** A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside another macro's arguments. Those cost one recovery. No macro of ours [can see a helper](K15.md), and a thread that is stopped from outside may hold the allocator's lock.
+**A fourth fix** runs slow functions in [helpers](../slow-functions.md), which can be killed. A Rust function's first calls run there too, so a loop that is endless from the start costs no recovery, wherever it is.
+
+**Still open,** for a function that has been quick so far. A loop inside one call of C from Python cannot be interrupted. Nor can one in Rust that is outside a `#[functions]` block, or inside another macro's arguments. Those cost one recovery. No macro of ours [can see a helper](K15.md), and a thread that is stopped from outside may hold the allocator's lock.

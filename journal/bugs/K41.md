@@ -16,6 +16,6 @@ In the first case, the longest pause fell from 46 s to 24 s, in one run of each.
 **Cost.** A correct call that takes over 10 s on a starved worker now costs a recovery before it commits. The control log has one more kind of crash report.
 
 **Still open.** The isolated retry holds other calls until it has got 2 s of CPU time. To end that by the clock too would leave a correct call without any run that can finish, and an endless one without a verdict.
-So the two tests above can still miss their 30 s on a machine that gives a worker under a tenth of a CPU. `testing/known-bugs/starved-worker-notices-a-loop-late.py` is expected to fail.
+So the two tests above can still miss their 30 s on a machine that gives a worker under a tenth of a CPU. `testing/known-bugs/starved-worker-notices-a-loop-late.py` is expected to fail. Since [helpers](../slow-functions.md) came, all this holds only for a loop that cannot be interrupted, so the script has one.
 No limit on the clock can avoid that. A correct call and an endless one look alike until the run has had all of `--call-time`, a run cannot go on in a later epoch, and [no epoch ends during a run](K42.md).
 So with a share of 1/n of a CPU, either commits stop once for n times `--call-time`, or one of those calls never gets its right answer. A limit that doubles with each retry would only add shorter stops before that one.

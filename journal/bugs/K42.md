@@ -6,7 +6,8 @@
 
 **Cause.** An epoch ends only when every worker has run its calls.
 
-**Still open.** Those two designs limit how long and how often a slow call holds up the others. No fix keeps the design: epochs are in lockstep, and a worker cannot end a step while one of its runs goes on.
-The run would have to move to another thread and finish in a later epoch, on rows that have changed by then. It would have to run again, so it would either starve or lock its entities, and stop every call that needs one. In Python it would also hold the interpreter's lock. That was not built.
+**Fix.** Slow functions run in [helper processes](../slow-functions.md), and their calls finish in a later epoch. This entry once said that no fix could keep the design, because such a run would have to start again on rows that had changed. It need not, if it goes on asking the engine for them.
 
-**Test.** `testing/known-bugs/slow-function-holds-up-all-calls.py` is expected to fail.
+**Tests.** `helpers.rs` in `testing/apps/rogue/tests/containment`, and `python/tests/test_slow_functions.py`, which replaces this bug's script.
+
+**Still open.** A call that has read the time, a random number or a hot entity before its slow part runs in the step in the end. So does the first slow run of a function that has been quick and cannot be interrupted, and a call that asks over 4,096 questions.

@@ -470,7 +470,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K34](K34.md) | Two workers whose uploads hung were never evicted | partly fixed |
 | [K40](K40.md) | Input that hangs workers outside a function stops commits | partly fixed |
 | [K41](K41.md) | A starved worker notices an endless loop late | partly fixed |
-| [K42](K42.md) | Nothing commits while a slow function runs | open |
+| [K42](K42.md) | Nothing commits while a slow function runs | partly fixed |
 | [K43](K43.md) | A late checkpoint makes the next one larger | partly fixed |
 | [K44](K44.md) | A burst to many readers on Kafka took gigabytes of a gateway | fixed |
 | [K45](K45.md) | One endpoint's wrong denial is believed if no other answers | fixed |

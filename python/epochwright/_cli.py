@@ -24,7 +24,8 @@ from ._load import LoadAgain, entity_types, load
 WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
 #: Names a copy of the application's `Bundle`. `up` gives it to its nodes.
 _SOURCES_OPTION = "--sources="
-#: A process's ID, and the descriptor of such a copy. Both outlast the process's own restart.
+#: A process's ID, and the descriptor of such a copy. Both outlast the process's own restart,
+#: and its helpers inherit them.
 _SOURCES_VARIABLE = "EPOCHWRIGHT_OWN_SOURCES"
 _NEED_AN_APPLICATION = {
     "up",
@@ -110,10 +111,11 @@ def _fix_environment() -> None:
 def _find_bundle(main: str, given: str) -> Bundle:
     """The one that the process has kept, or was given with this option, or else an empty one."""
     process, _, descriptor = os.environ.get(_SOURCES_VARIABLE, "").partition(":")
-    if process == str(os.getpid()):
+    if process == str(os.getpid()) or "--helper" in sys.argv and process == str(os.getppid()):
+        # A worker's helpers share the descriptor, and with it the position in the file.
         with open(int(descriptor), "rb") as kept:
-            kept.seek(0)
-            return msgspec.json.decode(kept.read(), type=Bundle)
+            encoded = os.pread(kept.fileno(), os.fstat(kept.fileno()).st_size, 0)
+        return msgspec.json.decode(encoded, type=Bundle)
     if given:
         try:
             copy = Path(given.removeprefix(_SOURCES_OPTION)).read_bytes()

@@ -312,6 +312,10 @@ impl epochwright_engine::Application for Functions {
         action::perform(self.actions[action].0.clone(), attempt, expired)
     }
 
+    fn is_interpreted(&self) -> bool {
+        true
+    }
+
     fn interrupt(&self, is_due: &(dyn Fn() -> bool + Sync)) {
         attach(|py| interrupt::raise(py, is_due));
     }

@@ -29,5 +29,4 @@ BUGS = [
     Bug("screening", "quick-kills-start-screening.py", is_intermittent=True),
     Bug("K40", "hang-outside-a-function-is-noticed-late.py", is_intermittent=True),
     Bug("K41", "starved-worker-notices-a-loop-late.py"),
-    Bug("K42", "slow-function-holds-up-all-calls.py"),
 ]

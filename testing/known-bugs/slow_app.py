@@ -1,4 +1,4 @@
-"""The application of the scripts for K41 and K42."""
+"""The application of the script for K41."""
 from epochwright import Entity
 
 
@@ -8,6 +8,6 @@ class Box(Entity):
     def add(self) -> None:
         self.count += 1
 
-    def work(self, steps: int) -> None:
-        for _ in range(steps):
-            pass
+    def add_up(self, steps: int) -> None:
+        """The whole loop is inside one call of C."""
+        sum(range(steps))

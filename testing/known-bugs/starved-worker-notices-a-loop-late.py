@@ -1,4 +1,4 @@
-"""K41: an endless loop may stop commits for `--call-time`, which is 2 s, plus a recovery. The worker gets a tenth of its time, as under a CPU quota."""
+"""K41: an endless loop that cannot be interrupted may stop commits for `--call-time`, which is 2 s, plus a recovery. The worker gets a tenth of its time, as under a CPU quota."""
 from by_hand import *
 
 def starve(pid: int) -> None:
@@ -10,5 +10,5 @@ def starve(pid: int) -> None:
 with Cluster(python_app(os.path.dirname(__file__) + "/slow_app.py")) as c:
     c.start(1, "--partitions", "8") or could_not_run("the cluster did not start")
     threading.Thread(target=starve, args=[c.workers()["worker-0"]], daemon=True).start()
-    pause = pause_after(c, "work", {"steps": 10**12}, limit=12)
+    pause = pause_after(c, "add_up", {"steps": 10**12}, limit=12)
     verdict(pause <= 12, f"no other call committed for {pause:.1f} s")

@@ -16,6 +16,7 @@ pub(crate) struct Tuning {
     pub(crate) commit: Commit,
     pub(crate) budget: Budget,
     pub(crate) run: Run,
+    pub(crate) slow: Slow,
     pub(crate) reads: Reads,
     pub(crate) replies: Replies,
     pub(crate) state: State,
@@ -106,6 +107,18 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_result_bytes: 64 << 10,
         call_count_decay: 1.0 / 64.0,
         max_spare_bytes: 8 << 20,
+    },
+    slow: Slow {
+        run: Duration::from_millis(10),
+        patience: Duration::from_millis(1),
+        trip: Duration::from_micros(8),
+        trip_bytes: 8 << 10,
+        first_trips: 128,
+        max_trips: 1 << 17,
+        max_request_trips: 1 << 12,
+        max_lacked: 8,
+        max_losses: 2,
+        max_queued: 256,
     },
     reads: Reads {
         max_held_bytes: 2 * crate::limits::TRANSACTION_BYTES,
@@ -277,8 +290,8 @@ pub(crate) struct Commit {
     pub(crate) isolated_retry_time: Duration,
     /// The same for the rounds that a suspect has earned by stalls, which only one epoch can give it.
     pub(crate) max_stalled_retry_time: Duration,
-    /// A worker remembers what a suspect needs for this many epochs without a run. That outlasts the
-    /// turns of other workers, and its function's rest.
+    /// A worker remembers what a suspect needs, and what a slow request has done, for this many epochs without
+    /// a run. That outlasts the turns of other workers.
     pub(crate) max_missed_turns: Epoch,
     /// A transaction is shed after it has waited this many epochs for a time budget, so that a
     /// backlog ends.
@@ -395,6 +408,31 @@ pub(crate) struct Run {
     /// The large values that a run asks for beside those that it has read. They may save it an epoch,
     /// but count towards no limit, so they must be few.
     pub(crate) max_spare_bytes: usize,
+}
+
+/// Slow functions, and their helpers. journal/slow-functions.md has the measurements.
+pub(crate) struct Slow {
+    /// A function that takes this long is slow. The time budgets deal better with quicker ones, of which an
+    /// epoch can run several on one entity.
+    pub(crate) run: Duration,
+    /// For how long a step waits for a function that has been slow, since most of its calls may be quick.
+    pub(crate) patience: Duration,
+    /// About the least that a question from a helper costs the step, and how many bytes cost as much again.
+    pub(crate) trip: Duration,
+    pub(crate) trip_bytes: usize,
+    /// The trips of a new function. They last for about twenty calls, and cost a few milliseconds in all.
+    pub(crate) first_trips: u32,
+    /// The most that a function can earn, which bounds what one slow call costs its function's quick ones.
+    pub(crate) max_trips: u32,
+    /// A request that needs more runs in the step, where its questions cost next to nothing.
+    pub(crate) max_request_trips: u32,
+    /// A slow function waits for copies for this many epochs in a row, and so finds as many entities. After that,
+    /// guesses are quicker, although it then has to start again.
+    pub(crate) max_lacked: u8,
+    /// A call insists once it has lost its work more often. The first loss only gets it a turn.
+    pub(crate) max_losses: u8,
+    /// No more requests wait for a helper than this, since each is tried in every epoch.
+    pub(crate) max_queued: usize,
 }
 
 /// Reads, which run beside the epochs.

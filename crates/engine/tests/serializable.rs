@@ -1,16 +1,16 @@
 //! Random applications on whole clusters of engines, against the serial oracle.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_engine::kind::{FIELD, MARKS};
-use epochwright_engine::testing::{Oracle, OwnedCall, RandomApplication, SeededRng};
+use epochwright_engine::testing::{Oracle, OwnedCall, RandomApplication, RandomHelpers, SeededRng};
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
-    Lockstep, Monitor, Partition, Placement, Position, QuarantineDecision, Reply, Request,
-    RequestHash, Retention, Secret, Stamp, Unmonitored, Writes,
+    Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId,
+    Helpers, Input, Lockstep, Monitor, Partition, Placement, Position, QuarantineDecision, Reply,
+    Request, RequestHash, Retention, Running, Secret, Stamp, Unmonitored, Writes,
 };
 
 const PARTITIONS: u32 = 32;
@@ -36,6 +36,8 @@ const PURCHASES: u64 = 300_000;
 const PLACED: u64 = 400_000;
 /// From this one on, calls come from end users too, and functions ask who they are.
 const CALLERS: u64 = 500_000;
+/// From this one on, functions run in helpers, and seem slow at random.
+const SLOW: u64 = 600_000;
 
 /// From this one on, epochs skip their openings where they may. The applications are those of the seeds that are
 /// so much lower.
@@ -85,9 +87,55 @@ impl Monitor for ErraticMonitor {
     }
 }
 
+/// Has helpers, and now and then finds a run in the step too slow.
+struct HelpedMonitor {
+    helpers: RandomHelpers,
+    ticks: Cell<u32>,
+}
+
+impl Monitor for HelpedMonitor {
+    fn elapsed(&self) -> Duration {
+        self.ticks.update(|ticks| ticks + 1);
+        Duration::from_micros(self.ticks.get().into())
+    }
+
+    fn helpers(&self) -> Option<Box<dyn Helpers>> {
+        Some(Box::new(self.helpers.clone()))
+    }
+
+    fn enter(&self, _: Running) {
+        self.helpers.enter();
+    }
+
+    fn stays(&self) {
+        self.helpers.stay();
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.helpers.must_move()
+    }
+
+    fn must_move(&self) -> bool {
+        self.helpers.must_move()
+    }
+
+    fn repeat_one_in(&self) -> u32 {
+        7
+    }
+
+    fn diverged(&self, function: &epochwright_engine::Function) {
+        panic!("{function} is deterministic, and was reported not to be");
+    }
+}
+
 fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Lockstep {
+    let rng = &mut SeededRng(seed);
     let mut cluster =
         Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
+            _ if seed >= SLOW => {
+                let helpers = RandomHelpers::new(application.clone(), rng.roll());
+                Box::new(HelpedMonitor { helpers, ticks: 0.into() })
+            }
             0 | 1 => Box::new(ErraticMonitor(RefCell::new((SeededRng(seed), Duration::ZERO)))),
             _ => Box::new(Unmonitored),
         });
@@ -112,6 +160,7 @@ fn record(seed: u64, workers: u16) -> History {
     // Few large epochs leave no call deferred.
     let fewer = if skips_openings { 1 + seed % 8 } else { 1 };
     let (random, max_calls) = match seed {
+        SLOW.. => (Arc::new(any_kind(seed).with_callers(seed)), [4, 12, 40][seed as usize / 7 % 3]),
         CALLERS.. => (Arc::new(any_kind(seed).with_callers(seed)), 60),
         PLACED.. => (Arc::new(any_kind(seed).placed_by_prefix(seed)), 60),
         PURCHASES.. => {
@@ -239,6 +288,16 @@ fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
 fn entities_that_are_placed_by_prefix_give_the_serial_replies() {
     for seed in PLACED..PLACED + 300 {
         let history = record(seed, 2 + seed as u16 % 4);
+        check_against_oracle(&history, seed);
+        check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
+    }
+}
+
+/// A replay has no helpers, so it also shows that they change no outcome.
+#[test]
+fn slow_calls_give_the_serial_replies_and_the_usual_digest() {
+    for seed in SLOW..SLOW + 600 {
+        let history = record(seed + seed / 21 % 2 * UNOPENED, 1 + seed as u16 % 4);
         check_against_oracle(&history, seed);
         check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
     }

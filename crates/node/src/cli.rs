@@ -147,7 +147,8 @@ fn run<S: Subcommands>(
         Command::Log(_) => crate::heap::keep_freed_pages_awhile(),
         _ => {}
     }
-    if matches!(command, Command::Worker(_) | Command::Gateway(_))
+    if matches!(&command, Command::Worker(args) if !args.helper)
+        || matches!(command, Command::Gateway(_))
         || matches!(&command, Command::Own(own) if own.keeps_memory_reserve())
     {
         crate::heap::start_maintenance(u64::from(arguments.memory_reserve) << 20)?;

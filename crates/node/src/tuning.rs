@@ -9,6 +9,7 @@ pub(crate) struct Tuning {
     pub(crate) heap: HeapTuning,
     pub(crate) memory: MemoryTuning,
     pub(crate) guard: GuardTuning,
+    pub(crate) helpers: HelpersTuning,
     pub(crate) interrupts: InterruptsTuning,
     pub(crate) store: StoreTuning,
     pub(crate) pacing: PacingTuning,
@@ -257,6 +258,17 @@ pub(crate) struct GuardTuning {
     pub(crate) handler_stack_bytes: usize,
     /// Limits the logging of application panics, which can happen in every call.
     pub(crate) panic_log_interval: Duration,
+}
+
+/// The processes that run slow functions.
+pub(crate) struct HelpersTuning {
+    /// All but one end after this long without work. It is also the most that a start may take, and the pause
+    /// after one has failed.
+    pub(crate) idle_time: Duration,
+    /// A step waits this many times as long as usual for a helper that has had no CPU yet.
+    pub(crate) starved_factor: u32,
+    /// A helper that stops in the middle of a message for this long is given up.
+    pub(crate) longest_wait: Duration,
 }
 
 /// Avoiding CPUs that are overloaded with interrupts.
@@ -623,6 +635,11 @@ pub(crate) const TUNING: Tuning = Tuning {
         min_hang: Duration::from_secs(2),
         handler_stack_bytes: 128 << 10,
         panic_log_interval: Duration::from_secs(1),
+    },
+    helpers: HelpersTuning {
+        idle_time: Duration::from_secs(30),
+        starved_factor: 25,
+        longest_wait: Duration::from_secs(1),
     },
     interrupts: InterruptsTuning {
         interval: Duration::from_secs(1),

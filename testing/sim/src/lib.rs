@@ -44,6 +44,7 @@ mod reads;
 mod restores;
 mod scenario;
 mod scheduler;
+mod slow;
 #[cfg(test)]
 mod slow_load;
 mod stalls;
@@ -85,6 +86,7 @@ pub use crate::parts::parts;
 pub use crate::pieces::pieces;
 pub use crate::poison::{poison, recorded_poison};
 pub use crate::restores::restores;
+pub use crate::slow::slow;
 pub use crate::stalls::stalls;
 pub use crate::standbys::standbys;
 pub use crate::streams::streams;

@@ -106,6 +106,9 @@ struct Kind {
     /// Send steady streams of calls, so that epochs need no opening. `--mixed` leaves this out too
     #[arg(long)]
     streams: bool,
+    /// Run functions in helpers, where they seem slow at random. `--mixed` leaves this out too
+    #[arg(long)]
+    slow: bool,
     /// Add actions, with runners that die and freeze. `--mixed` leaves this out too
     #[arg(long)]
     actions: bool,
@@ -144,6 +147,7 @@ impl Kind {
             Self { parts: true, .. } => epochwright_sim::parts,
             Self { fickle: true, .. } => epochwright_sim::fickle,
             Self { streams: true, .. } => epochwright_sim::streams,
+            Self { slow: true, .. } => epochwright_sim::slow,
             Self { bursts: true, .. } => epochwright_sim::bursts,
             Self { actions: true, .. } => epochwright_sim::actions,
             Self { jobs: true, .. } => epochwright_sim::jobs,

@@ -39,6 +39,8 @@ pub(crate) struct RunConfig {
     pub(crate) strays_one_in: usize,
     /// How many [streams](mod@crate::streams) of calls there are beside the clients.
     pub(crate) streams: usize,
+    /// See [`slow`](mod@crate::slow).
+    pub(crate) has_helpers: bool,
     pub(crate) latency: Duration,
     pub(crate) log_latency: Duration,
     pub(crate) store_latency: Duration,
@@ -136,6 +138,7 @@ impl RunConfig {
             has_cheap_calls: rng.below(2) == 0,
             strays_one_in: 8,
             streams: 0,
+            has_helpers: false,
             has_additions: false,
             extension: None,
             has_room: false,

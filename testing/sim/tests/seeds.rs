@@ -22,6 +22,16 @@ fn a_few_seeds_keep_every_promise() {
 }
 
 #[test]
+fn slow_calls_reads_and_timers_keep_every_promise() {
+    for first in [0, MAP_SEEDS | ROOMY_SEEDS] {
+        let survey = survey_of(epochwright_sim::slow, first..first + 24, 5);
+        assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+        let counts = survey.counts;
+        assert!(counts["epochs that left a function in a helper"] >= 300, "{counts:#?}");
+    }
+}
+
+#[test]
 fn callers_are_kept_through_faults() {
     keep_every_promise(CALLER_SEEDS..CALLER_SEEDS + 8);
     keep_the_promises_of_timers(CALLER_SEEDS..CALLER_SEEDS + 8);

@@ -481,6 +481,10 @@ impl Application for Layer {
         self.inner.interrupt(is_due);
     }
 
+    fn is_interpreted(&self) -> bool {
+        self.inner.is_interpreted()
+    }
+
     fn transaction_bytes(&self) -> usize {
         self.inner.transaction_bytes()
     }

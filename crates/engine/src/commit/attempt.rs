@@ -16,7 +16,8 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Order, PackedTransaction, Transaction};
-use crate::run::{CopyRequest, Footprint, Origin, Outcome, Rows, Run, RunMode};
+use crate::run::slow::{HelperTime, Wait};
+use crate::run::{CopyRequest, Detour, Footprint, Origin, Outcome, Rows, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::directives::Directive;
 use crate::step::failure::Cause;
@@ -62,11 +63,15 @@ pub(crate) struct Attempt {
     time_used_before: u16,
     /// It waits for the store, a topic or other calls, so its runs are not counted.
     is_waiting: bool,
+    /// A function has passed a limit in its helper, on the rows of a serial run.
+    is_over_limit: bool,
     /// One of its runs lacked an entity, so it is eligible for a second dry run.
     lacks: bool,
     second_dry_run: Option<SecondDryRun>,
     /// It was deferred only because it came to need visits after they had been sent.
     has_only_spread: bool,
+    /// It was deferred for a slow function, and needs no copies meanwhile.
+    only_waits: bool,
 }
 
 /// The extra input that a second dry run gets.
@@ -98,6 +103,7 @@ pub(super) struct MissingInput {
     is_too_large: bool,
     /// See [`Run::needs_serial_rows`].
     needs_serial_rows: bool,
+    pub(super) detour: Option<Detour>,
     is_blocked: bool,
     /// It is not its turn for a [huge write](super::huge_writes).
     awaits_turn: bool,
@@ -117,6 +123,7 @@ impl MissingInput {
         is_awaited: impl Fn(&EntityKey, CopyExtent) -> bool,
     ) -> DeferReason {
         match self {
+            Self { detour: Some(detour), .. } => DeferReason::Failed((*detour).into()),
             Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
             Self { awaits_turn: true, .. } => DeferReason::AwaitsStore,
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
@@ -163,9 +170,11 @@ impl Attempt {
             is_slow: false,
             is_slow_itself: false,
             is_waiting: false,
+            is_over_limit: false,
             lacks: false,
             second_dry_run: None,
             has_only_spread: false,
+            only_waits: false,
         }
     }
 
@@ -188,11 +197,12 @@ impl Attempt {
     /// Decides whether the transaction gets a second dry run in this epoch.
     pub(super) fn plan_second_dry_run(&mut self, cx: &Context) -> Option<SecondDryRun> {
         let Status::Deferred(lane) = self.status else { return None };
-        self.second_dry_run = match self.lacks && !self.is_suspect && !self.is_slow {
-            true if cx.policy.peeks(&self.transaction, lane) => Some(SecondDryRun::WithCopies),
-            true if cx.lent.has_root_of(&self.transaction) => Some(SecondDryRun::AtRoot),
-            _ => None,
-        };
+        self.second_dry_run =
+            match self.lacks && !self.is_suspect && !self.is_slow && !self.is_spared_dry_runs(cx) {
+                true if cx.policy.peeks(&self.transaction, lane) => Some(SecondDryRun::WithCopies),
+                true if cx.lent.has_root_of(&self.transaction) => Some(SecondDryRun::AtRoot),
+                _ => None,
+            };
         self.second_dry_run
     }
 
@@ -210,7 +220,7 @@ impl Attempt {
     pub(super) fn needs_opening(&self) -> bool {
         let is_like_new =
             self.has_only_spread && !self.lacks && self.transaction.order.lane() == Lane::New;
-        matches!(self.status, Status::Deferred(lane) if lane == Lane::Serial || !is_like_new)
+        matches!(self.status, Status::Deferred(lane) if lane == Lane::Serial || !(is_like_new || self.only_waits))
     }
 
     /// The entities that the plan should name.
@@ -222,14 +232,16 @@ impl Attempt {
     pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
         self.is_waiting = reason.is_wait();
         self.has_only_spread = matches!(reason, DeferReason::Spreads);
+        self.only_waits = matches!(reason, DeferReason::Failed(Cause::Slow))
+            && is_at_hand(&self.footprint, cx.state);
         if self.is_waiting {
-            // Without a footprint it gets no copies, and must find them all again.
-            let starts_over = self.footprint.bytes() == 0;
+            // Without a footprint it gets no copies, and must find them all again. A slow call's is kept.
+            let starts_over = self.footprint.bytes() == 0 && !self.transaction.history.is_slow;
             self.transaction.refund_time(if starts_over { 0 } else { self.time_used_before });
         }
         self.status = match self.must_finish {
             true => Status::Ready,
-            false if self.transaction.is_out_of_time() => Status::SetAside,
+            false if self.is_over_limit || self.transaction.is_out_of_time() => Status::SetAside,
             false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
                 Status::Deferred(_) if cx.policy.slow_flows.contains(&self.transaction.flow()) => {
                     Status::Deferred(Lane::Serial)
@@ -237,6 +249,11 @@ impl Attempt {
                 status => status,
             },
         };
+    }
+
+    /// Whether it is slow. Rows that are not its own would lose its helper's work, or stall the step again.
+    pub(super) fn is_spared_dry_runs(&self, cx: &Context) -> bool {
+        self.transaction.history.insists || cx.runner.slow.knows((self.transaction.request, None))
     }
 
     /// Sheds it with this answer.
@@ -268,13 +285,18 @@ impl Attempt {
         (cost.time, cost.runs) = (cost.time + took, cost.runs + 1);
         let bytes = run.output.max(self.transaction.bytes());
         cost.bytes += bytes.saturating_sub(TUNING.budget.free_bytes) as u64;
-        if took > runner.slow_time {
-            diagnostics.note_slow(
-                self.name(),
-                self.transaction.function,
-                &self.transaction.root,
-                took,
-            );
+        let mut with_helpers = took;
+        if let Some(HelperTime { used, wasted }) = runner.slow.time.take() {
+            with_helpers += used;
+            stats.functions.of(self.transaction.function).time += used + wasted;
+            self.transaction.use_time(runner.monitor.share_of_limit(wasted), &*runner.monitor);
+        }
+        if with_helpers > runner.slow_time {
+            let Transaction { function, root, .. } = &self.transaction;
+            diagnostics.note_slow(self.name(), *function, root, with_helpers);
+        }
+        if self.transaction.history.insists {
+            runner.slow.note_insisted(self.transaction.request, now, took);
         }
         if budget.charge(self.budget_key(), now, run.output) || is_metered {
             let before = self.transaction.history.time_used;
@@ -324,6 +346,28 @@ impl Attempt {
         cx.policy.huge_writes.admits(self.transaction.order, run.output)
     }
 
+    /// Why it need not run now, if it is slow.
+    fn wait_for_helper(&mut self, cx: &mut Context) -> Option<Detour> {
+        let Transaction { request, function, ref root, history, order, .. } = self.transaction;
+        let (slow, monitor) = (&mut cx.runner.slow, &*cx.runner.monitor);
+        if history.insists && !slow.may_insist(request, monitor.elapsed()) {
+            self.footprint = slow.footprint_while_resting(request);
+            return Some(Detour::Waits);
+        }
+        match slow
+            .wait((request, None), monitor, || monitor.found_slow(request, function, root.name()))
+        {
+            Wait::Over => None,
+            Wait::Computing => Some(Detour::Computing),
+            Wait::ForCopies(footprint) => {
+                let needs_copies =
+                    order.lane() == Lane::Serial || !is_at_hand(&footprint, cx.state);
+                self.footprint = footprint;
+                needs_copies.then_some(Detour::Waits)
+            }
+        }
+    }
+
     /// Runs it to its end, or else finds out what it will need.
     pub(super) fn try_run(
         &mut self,
@@ -338,6 +382,13 @@ impl Attempt {
             return Err(MissingInput { awaits_turn: true, ..MissingInput::default() });
         }
         self.footprint = Footprint::default();
+        let is_special = self.transaction.history.insists || !cx.runner.slow.is_calm();
+        if is_special && !self.is_suspect && !self.must_finish {
+            if let detour @ Some(_) = self.wait_for_helper(cx) {
+                return Err(MissingInput { detour, ..MissingInput::default() });
+            }
+            self.footprint = Footprint::default();
+        }
         if !self.is_suspect
             && cx.policy.huge_writes.is_in_vain(self.transaction.order, self.transaction.function)
         {
@@ -375,6 +426,10 @@ impl Attempt {
             scratch.lacking.remove(&kind);
             return Ok(run);
         }
+        if run.detour.is_some() {
+            self.learn(run, None, &mut missing, cx);
+            return Err(missing);
+        }
         scratch.lacking.insert(kind);
         let is_behind =
             may_dry_run && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
@@ -397,6 +452,9 @@ impl Attempt {
         cx: &mut Context,
     ) -> bool {
         assert!(!self.is_suspect, "a suspect ran on guessed state");
+        if self.is_spared_dry_runs(cx) {
+            return true;
+        }
         let may_guess = cx.runner.may_guess(&self.transaction);
         let has_guesses = may_guess && scratch.rows.len() > 0;
         cx.runner.rows = if has_guesses { Rows::Guessed } else { Rows::MaybeStale };
@@ -426,6 +484,19 @@ impl Attempt {
         }
     }
 
+    #[cold]
+    fn note_detour(&mut self, run: &Run, missing: &mut MissingInput, cx: &mut Context) {
+        let Transaction { request, order, history, .. } = &mut self.transaction;
+        if let Some(all) = cx.runner.slow.add_footprint((*request, None), run, history.insists) {
+            let is_computing = run.detour == Some(Detour::Computing);
+            self.footprint = if is_computing { Footprint::default() } else { all.clone() };
+            history.is_slow = true;
+        }
+        history.insists |= run.detour == Some(Detour::Contended);
+        self.is_over_limit = run.detour == Some(Detour::OverLimit) && order.lane() == Lane::Serial;
+        missing.detour = run.detour;
+    }
+
     /// Records what a discarded run has shown about the transaction's needs.
     pub(super) fn learn(
         &mut self,
@@ -435,7 +506,10 @@ impl Attempt {
         cx: &mut Context,
     ) {
         self.footprint.add(&run);
-        self.lacks |= run.outcome.is_none();
+        self.lacks |= run.outcome.is_none() && run.detour.is_none();
+        if run.detour.is_some() || self.transaction.history.insists {
+            self.note_detour(&run, missing, cx);
+        }
         if let Some(scratch) = scratch {
             run.writes().for_each(|(key, row)| scratch.rows.set(key, row.clone()));
         }
@@ -453,6 +527,10 @@ impl Attempt {
         }
         cx.runner.discard(run);
     }
+}
+
+fn is_at_hand(footprint: &Footprint, state: &State) -> bool {
+    footprint.iter().all(|it| state.owner(it.key.hash()) == state.me)
 }
 
 /// Makes the second dry run of each of these attempts that has asked for one.

@@ -93,6 +93,7 @@ use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::map::Spans;
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{Lane, Order, PackedTransaction};
+use crate::run::slow::SlowRuns;
 use crate::run::{CopyRequest, Footprint};
 use crate::state::State;
 use crate::step::escrow::{Grant, Totals};
@@ -278,6 +279,19 @@ impl Commit {
     pub(crate) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
         let all = self.serial.attempts().chain(self.optimistic.attempts());
         all.filter(|attempt| attempt.status != Status::Elsewhere)
+    }
+
+    /// Frees the helpers and the turns of the calls that will not run on this worker again.
+    pub(crate) fn forget_slow_calls(&mut self, slow: &mut SlowRuns) {
+        if slow.is_calm() {
+            return;
+        }
+        for Attempt { transaction, status, .. } in self.attempts() {
+            let is_serial = transaction.order.lane() == Lane::Serial;
+            if *status != Status::Deferred(if is_serial { Lane::Serial } else { Lane::Retry }) {
+                slow.forget((transaction.request, None));
+            }
+        }
     }
 
     /// Each entity that the epoch has touched here, with its old and its new row.

@@ -88,7 +88,8 @@ impl Optimistic {
             });
             let began = budget.since;
             if let Some(run) = self.first_run(&mut local.attempt, scratch, budget, entities, cx) {
-                let is_slow = budget.since - began > TUNING.commit.slow_run;
+                let is_slow = budget.since - began > TUNING.commit.slow_run
+                    && !cx.runner.slow.knows((request, None));
                 self.adopt(local, run, is_slow, entities, cx);
             }
         }

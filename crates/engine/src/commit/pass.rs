@@ -277,8 +277,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         let (now, name) = (runner.monitor.elapsed(), (header.order, header.request));
         let (took, of_function) = (now - self.budget.since, stats.functions.of(visit.function));
         (of_function.checks, of_function.time) = (of_function.checks + 1, of_function.time + took);
-        if took > runner.slow_time {
-            diagnostics.note_slow(name, visit.function, key, took);
+        let with_helpers = took + runner.slow.time.take().unwrap_or_default().used;
+        if with_helpers > runner.slow_time {
+            diagnostics.note_slow(name, visit.function, key, with_helpers);
         }
         diagnostics.note_check(name, key.hash(), is_shared.then_some(header.chain), &mut recording);
         self.budget.charge(budget_key, now, output);
@@ -289,6 +290,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         let (writer, removed) = (Writer::check(header.order, trace), copy.removed_bytes);
         match verdict {
             Verdict::Interrupted => VisitResult::Fails(Cause::TooLong),
+            Verdict::Detour(detour) => VisitResult::Fails(detour.into()),
             _ if size >> header.allowance > 0 => VisitResult::Fails(Cause::Conflict),
             Verdict::Different => VisitResult::Fails(Cause::Conflict),
             Verdict::Aborted(abort) => {
@@ -349,6 +351,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             || !local.attempt.has_turn(&run, self.cx)
         {
             let cause = if run.needs_serial_rows { Cause::TooLong } else { Cause::Conflict };
+            let cause = run.detour.map_or(cause, Cause::from);
             local.attempt.learn(run, None, &mut MissingInput::default(), self.cx);
             return Err(cause);
         }

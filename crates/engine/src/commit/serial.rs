@@ -134,11 +134,11 @@ impl Serial {
             } else {
                 0
             });
-            let has_earned =
-                !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
-                    && (blocks || !missing.values.first().is_some_and(is_in_store))
-                    && self.rounds < rounds
-                    && !attempt.transaction.is_out_of_time();
+            let has_earned = missing.detour.is_none()
+                && !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
+                && (blocks || !missing.values.first().is_some_and(is_in_store))
+                && self.rounds < rounds
+                && !attempt.transaction.is_out_of_time();
             if attempt.must_finish || has_earned {
                 self.copies.drop_values(&attempt.footprint);
                 for (key, extent) in missing.values.iter().filter(|_| attempt.must_finish) {
@@ -150,7 +150,8 @@ impl Serial {
                 self.queue.push(attempt);
                 break;
             }
-            if !(attempt.is_suspect || attempt.is_slow)
+            if !(attempt.is_suspect || attempt.is_slow || attempt.is_spared_dry_runs(cx))
+                && missing.detour.is_none()
                 && attempt.transaction.history.stalls >= TUNING.commit.stalls_before_comparing_keys
                 && cx.runner.has_unstable_keys(&attempt.transaction, |key| self.copies.read(key))
             {

@@ -148,9 +148,15 @@ pub trait Application: Send + Sync {
         crate::limits::TRANSACTION_BYTES
     }
 
-    /// Called from another thread, to stop a function that does not end on a guess. `is_due` tells whether that
+    /// Called from another thread, to stop a function that is slow, or does not end on a guess. `is_due` tells whether that
     /// run is still going on. Only while it does may a function be stopped in a way that it does not expect.
     fn interrupt(&self, _is_due: &(dyn Fn() -> bool + Sync)) {}
+
+    /// Whether any of its loops can be interrupted, and a process takes long to load it. Its functions then run in
+    /// the step until they prove slow. Those of a compiled application first have to prove quick, in a [helper](crate::Helper).
+    fn is_interpreted(&self) -> bool {
+        false
+    }
 
     /// Its [indexes](crate::indexes), whose types and fields are in the schema.
     fn indexes(&self) -> &[IndexType] {

@@ -15,6 +15,7 @@ pub(crate) mod failed_timer;
 pub(crate) mod field;
 pub(crate) mod fingerprint;
 pub(crate) mod function_stats;
+pub(crate) mod helper;
 pub(crate) mod index;
 pub(crate) mod integer;
 pub(crate) mod job;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{Function, FunctionId, RequestHash, TimerRun};
+use crate::{Function, FunctionId, Helpers, RequestHash, TimerRun};
 
 /// The request whose code is running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,24 @@ pub trait Monitor: Send {
     /// in which the worker was starved or frozen. It is asked only after a slow or a metered run.
     fn take_time_used(&self, _request: RequestHash, _took: Duration) -> u16 {
         0
+    }
+
+    /// The same for time that was spent in a helper.
+    fn share_of_limit(&self, _time: Duration) -> u16 {
+        0
+    }
+
+    /// Where slow functions can run. It is asked once.
+    fn helpers(&self) -> Option<Box<dyn Helpers>> {
+        None
+    }
+
+    /// The run cannot move to a helper, so it must not be interrupted for being slow.
+    fn stays(&self) {}
+
+    /// Whether a run that [is interrupted](Self::is_interrupted) is to move to a helper.
+    fn must_move(&self) -> bool {
+        false
     }
 
     /// The next run is of a request that has had many, so it must use some time however short it is.

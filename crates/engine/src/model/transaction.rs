@@ -103,6 +103,10 @@ pub(crate) struct DeferralHistory {
     /// It came while memory was short. It may finish only in the serial lane, where all its writes are
     /// seen before they count, and only if they free memory or the shortage is over.
     pub(crate) must_free: bool,
+    /// A [helper](crate::run::slow) has worked for it, so it should stay on that helper's worker.
+    pub(crate) is_slow: bool,
+    /// It has kept losing that work, and runs in the step.
+    pub(crate) insists: bool,
 }
 
 #[derive(Debug)]

@@ -57,7 +57,7 @@ use crate::model::request::{CheckedCall, split};
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
 use crate::model::waiter::{Answers, Waiter};
-use crate::run::{Catalog, Guesses, RunMode, Runner};
+use crate::run::{Catalog, Detour, Guesses, RunMode, Runner};
 use crate::state::{State, Work};
 use crate::step::directives::{Directives, ReadDirective};
 use crate::step::failure::Cause;
@@ -238,6 +238,9 @@ impl Reads {
             _ if transaction.is_out_of_time() => {
                 return self.answer(read.waiter, &Answer::set_aside(position, false));
             }
+            _ if cx.runner.slow.has_set_aside(transaction.request) => {
+                return self.answer(read.waiter, &Answer::set_aside(position, false));
+            }
             ReadDirective::Run => RunMode::Exact,
             ReadDirective::IsolatedRetry(worker) if worker == cx.state.me => RunMode::NoGuessing,
             ReadDirective::IsolatedRetry(worker) => {
@@ -249,6 +252,9 @@ impl Reads {
                 return self.answer(read.waiter, &Answer::set_aside(position, false));
             }
         };
+        if read.is_computing(cx.runner) {
+            return self.wait(read);
+        }
         let entity = transaction.root.hash();
         let flow = (transaction.function, crate::Client::of_ticket(read.waiter.ticket));
         let budget_key = BudgetKey { entity, flow, order: transaction.order };
@@ -294,14 +300,24 @@ impl Reads {
             Position::after(snapshot.epoch),
             run.writes().next().is_some() || !run.events.is_empty(),
         );
-        self.reports.note_run(&read.transaction, &mut run, (took, position), cx);
-        let step = read.learn(&run, cx);
-        if let Some(used) = used.filter(|_| !read.awaits_store) {
+        let in_helpers = cx.runner.slow.time.take().unwrap_or_default();
+        self.reports.note_run(&read.transaction, &mut run, (took + in_helpers.used, position), cx);
+        if run.detour == Some(Detour::OverLimit) {
+            cx.runner.slow.set_aside(read.name());
+            return self.answer(read.waiter, &Answer::set_aside(position, false));
+        }
+        let step = read.learn(&run, snapshot.epoch, cx);
+        if !in_helpers.wasted.is_zero() {
+            let wasted = cx.runner.monitor.share_of_limit(in_helpers.wasted);
+            read.transaction.use_time(wasted, &*cx.runner.monitor);
+        }
+        if let Some(used) = used.filter(|_| !read.awaits_store && run.detour.is_none()) {
             read.transaction.use_time(used, &*cx.runner.monitor);
         }
         let own = |key: &EntityKey| self.versions.get(key, snapshot.epoch, present.epoch, cx.state);
         let is_unstable = matches!(step, Step::Fetch)
             && mode != RunMode::NoGuessing
+            && !cx.runner.slow.knows(read.name())
             && read.count_fetch()
             && (cx.runner)
                 .with(time, &mut self.guesses, |it| read.has_unstable_keys(it, own, cx.state));
@@ -312,6 +328,7 @@ impl Reads {
                 Answer::Aborted { position, code, message }
             }
             (Step::Fetch, _) => return self.keep(read),
+            (Step::Wait, _) => return self.wait(read),
             (Step::Restart, _) if !read.is_hopeless(now) => return self.keep(read.restarted()),
             (Step::Restart | Step::Shed, _) | (Step::Finish, None) => Answer::Shed,
             (Step::Finish, Some(Ok(_))) if writes => Answer::NotReadOnly,
@@ -342,6 +359,11 @@ impl Reads {
         if read.waits_too_long() {
             return self.answer(read.waiter, &Answer::Shed);
         }
+        self.wait(read);
+    }
+
+    /// Until the next epoch.
+    fn wait(&mut self, read: Read) {
         self.postponed.push(read.id());
         self.keep(read);
     }

@@ -10,7 +10,8 @@ use crate::model::map::Spans;
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::Transaction;
 use crate::model::waiter::Waiter;
-use crate::run::{Run, RunMode, Runner};
+use crate::run::slow::{Name, Wait};
+use crate::run::{Detour, Run, RunMode, Runner};
 use crate::state::State;
 use crate::tuning::TUNING;
 use crate::{Epoch, Span, Stamp, limits};
@@ -47,12 +48,16 @@ pub(super) struct Read {
     /// Since when a time budget has kept it from running.
     pub(super) queued_since: Option<Duration>,
     fetches: u32,
+    /// The epoch on whose state one of its functions began to compute in a helper.
+    computes_on: Option<Epoch>,
 }
 
 /// What follows a run.
 pub(super) enum Step {
     Finish,
     Fetch,
+    /// For a slow function.
+    Wait,
     Restart,
     Shed,
 }
@@ -76,6 +81,7 @@ impl Read {
             runs: 0,
             queued_since: None,
             fetches: 0,
+            computes_on: None,
         }
     }
 
@@ -99,6 +105,19 @@ impl Read {
 
     pub(super) fn id(&self) -> ReadId {
         self.transaction.order.0
+    }
+
+    pub(super) fn name(&self) -> Name {
+        (self.transaction.request, Some(self.id()))
+    }
+
+    /// Whether a helper is still at work for it, on the state that it is pinned to.
+    pub(super) fn is_computing(&self, runner: &mut Runner) -> bool {
+        let Transaction { request, function, root, .. } = &self.transaction;
+        let (slow, monitor) = (&mut runner.slow, &*runner.monitor);
+        let list = || monitor.found_slow(*request, *function, root.name());
+        self.snapshot.is_some_and(|it| Some(it.epoch) == self.computes_on)
+            && matches!(slow.wait(self.name(), monitor, list), Wait::Computing)
     }
 
     /// About the memory that it takes.
@@ -164,7 +183,8 @@ impl Read {
     }
 
     /// Notes what a run lacked.
-    pub(super) fn learn(&mut self, run: &Run, cx: &Context) -> Step {
+    pub(super) fn learn(&mut self, run: &Run, epoch: Epoch, cx: &Context) -> Step {
+        self.computes_on = (run.detour == Some(Detour::Computing)).then_some(epoch);
         if run.outcome.is_some() {
             return Step::Finish;
         } else if self.is_lost {
@@ -173,6 +193,9 @@ impl Read {
             self.wants = all.collect();
             return if self.waits_too_long() { Step::Shed } else { Step::Restart };
         }
+        if matches!(run.detour, Some(Detour::Refused | Detour::Contended)) {
+            return Step::Shed;
+        }
         let lacking = run.touches.iter().filter(|(_, touch)| touch.is_incomplete());
         let wants = lacking.map(|(key, touch)| {
             let maps = self.copies.get(key).map(|(row, _)| row.maps());
@@ -180,6 +203,10 @@ impl Read {
             (key.clone(), touch.extent, touch.map_reads.spans().filter(is_missing))
         });
         self.wants = wants.collect();
+        if self.wants.is_empty() && run.detour.is_some() {
+            self.awaits_store = false;
+            return Step::Wait;
+        }
         let was_sent = |(key, extent, spans): &(EntityKey, CopyExtent, Vec<u8>)| {
             spans.is_empty() && self.copies.get(key).is_some_and(|it| it.1 >= *extent)
         };
@@ -195,6 +222,9 @@ impl Read {
     /// Asks for what it wants, and pins it to the `present` state unless it is pinned.
     pub(super) fn fetch(&mut self, present: Snapshot, mut send: impl FnMut(&EntityKey, &Message)) {
         let read = self.id();
+        if self.computes_on.is_some() {
+            self.snapshot.get_or_insert(present);
+        }
         for (key, extent, spans) in std::mem::take(&mut self.wants) {
             let epoch = self.snapshot.get_or_insert(present).epoch;
             send(

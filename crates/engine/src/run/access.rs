@@ -11,6 +11,7 @@ use serde_bytes::Bytes;
 
 use super::decoded::Decoded;
 use super::operations::{Operation, Operations, Seen};
+use super::slow::{self, Host, SlowRuns};
 use crate::model::encoding::append;
 use crate::model::row::Row;
 use crate::model::timer::TIMERS;
@@ -219,7 +220,7 @@ impl Backoff {
             self.left = self.left.saturating_sub(1);
             return scope.accesses.give_up();
         }
-        if super::invoke(application, invocation, &mut scope).is_err() {
+        if slow::invoke(application, invocation, &mut scope).is_err() {
             scope.accesses.give_up();
         }
         if scope.accesses.kind == Kind::Unknown {
@@ -234,6 +235,7 @@ impl Backoff {
 /// The scope of a function that runs without its entity.
 pub(super) struct Blind<'a> {
     pub(super) accesses: &'a mut Accesses,
+    pub(super) slow: &'a mut SlowRuns,
     pub(super) stamp: Stamp,
     pub(super) time_stands_still: bool,
     pub(super) request: RequestHash,
@@ -249,6 +251,31 @@ impl Blind<'_> {
     fn needs_entity<T>(&mut self) -> Result<T, Stop> {
         self.accesses.give_up();
         Err(Stop::Pending)
+    }
+}
+
+impl Host for Blind<'_> {
+    const IS_OPTIONAL: bool = true;
+
+    #[inline(always)]
+    fn slow_runs(&mut self) -> &mut SlowRuns {
+        self.slow
+    }
+
+    fn entity(&self) -> u64 {
+        self.entity
+    }
+
+    fn is_guessing(&self) -> bool {
+        true
+    }
+
+    fn takes_additions(&self) -> bool {
+        true
+    }
+
+    fn halt(&mut self) {
+        self.accesses.give_up();
     }
 }
 

@@ -3,6 +3,7 @@
 use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::schedule::Scheduled;
+use super::slow::{self, Detour, Host, SlowRuns};
 use super::span::OpenSpan;
 use super::trace::{self, TraceEntry};
 use super::{Catalog, Runner, limits, maps};
@@ -24,6 +25,7 @@ pub(crate) enum Verdict {
     Aborted(Box<Abort>),
     /// It may be slow, or may loop on what no serial run would give it.
     Interrupted,
+    Detour(Detour),
 }
 
 #[derive(Debug, PartialEq)]
@@ -50,12 +52,13 @@ pub(super) fn check(
     row: &Row,
 ) -> Checked {
     let Runner { time_stands_still, passes_only_json, .. } = *runner;
-    let Runner { application, catalog, monitor, decoded, stamp, stack_factor, .. } = runner;
     let (caller, trace) = trace::open(trace);
+    let Runner { application, catalog, monitor, decoded, stamp, stack_factor, slow, .. } = runner;
     let mut check = Check {
         application: &**application,
         catalog,
         decoded,
+        slow,
         stamp: *stamp,
         time_stands_still,
         passes_only_json,
@@ -92,6 +95,7 @@ struct Check<'a> {
     application: &'a dyn Application,
     catalog: &'a Catalog,
     decoded: &'a mut DecodedFields,
+    slow: &'a mut SlowRuns,
     stamp: Stamp,
     time_stands_still: bool,
     passes_only_json: bool,
@@ -181,7 +185,7 @@ impl<'a> Check<'a> {
                     self.tick = tick;
                     let clock = self.is_traced.then_some(self.monitor);
                     let span = clock.map(|clock| (OpenSpan::begin(tick, clock), clock));
-                    let returned = super::invoke(self.application, invocation, self);
+                    let returned = slow::invoke(self.application, invocation, self);
                     if let Some((span, clock)) = span {
                         let span =
                             span.end(invocation, returned.is_ok().then_some(self.tick), clock);
@@ -197,6 +201,29 @@ impl<'a> Check<'a> {
                 entry => unreachable!("{entry:?} outside a function"),
             }
         }
+    }
+}
+
+impl Host for Check<'_> {
+    #[inline(always)]
+    fn slow_runs(&mut self) -> &mut SlowRuns {
+        self.slow
+    }
+
+    fn entity(&self) -> u64 {
+        self.key.hash()
+    }
+
+    fn is_guessing(&self) -> bool {
+        self.verdict.is_some()
+    }
+
+    fn takes_additions(&self) -> bool {
+        false
+    }
+
+    fn halt(&mut self) {
+        self.verdict.get_or_insert(Verdict::Interrupted);
     }
 }
 

@@ -8,6 +8,7 @@ use super::entity::WorkingCopy;
 use super::maps::MapReads;
 use super::predictions::Origin;
 use super::result::{Hint, Run, TouchedEntity};
+use super::slow::{self, Host, SlowRuns};
 use super::span::OpenSpan;
 use super::trace::{self, TraceEntry};
 use super::{Runner, limits, too_large};
@@ -42,11 +43,30 @@ pub(super) fn run(
     mode: RunMode,
     source: &mut Source,
 ) -> Run {
+    let has_guessed_rows = runner.has_guessed;
+    loop {
+        let run = run_once(runner, transaction, (mode, has_guessed_rows), source);
+        if !runner.slow.must_repeat(&*runner.monitor) {
+            return run;
+        }
+    }
+}
+
+#[inline(always)]
+fn run_once(
+    runner: &mut Runner,
+    transaction: &Transaction,
+    (mode, has_guessed_rows): (RunMode, bool),
+    source: &mut Source,
+) -> Run {
     let application = runner.application.clone();
     let touches = std::mem::take(&mut runner.buffers.touches);
     let may_guess = runner.may_guess(transaction);
     // Only real rows can show that a transaction frees memory.
-    let may_predict = mode == RunMode::Optimistic && !transaction.history.must_free && may_guess;
+    let may_predict = mode == RunMode::Optimistic
+        && !transaction.history.must_free
+        && may_guess
+        && !runner.slow.knows_present();
     let mut execution = Execution {
         application: &*application,
         runner,
@@ -55,6 +75,7 @@ pub(super) fn run(
         may_predict,
         may_guess,
         has_assumed: false,
+        has_guessed_rows,
         is_new: transaction.order.lane() == Lane::New,
         request: transaction.request,
         caller: transaction.caller(),
@@ -79,11 +100,15 @@ pub(super) fn run(
     let outcome = match execution.stop.map_or(returned, Err) {
         _ if execution.runner.monitor.is_interrupted() => {
             match execution.runner.has_guessed {
+                _ if execution.runner.monitor.must_move() => {
+                    execution.runner.slow.note_interruption()
+                }
                 true => execution.runner.interruptions.note(transaction.request, &execution.run),
                 false => execution.run.needs_serial_rows = true,
             }
             None
         }
+        _ if execution.runner.slow.is_halted() => None,
         Ok(result) => Some(Ok(result)),
         Err(Stop::Abort(abort)) => {
             execution.run.output += abort.code.len() + abort.message.len();
@@ -102,6 +127,7 @@ struct Execution<'a, 'b> {
     may_predict: bool,
     may_guess: bool,
     has_assumed: bool,
+    has_guessed_rows: bool,
     is_new: bool,
     request: RequestHash,
     caller: Caller<'a>,
@@ -123,6 +149,29 @@ struct Execution<'a, 'b> {
     stops: u32,
     /// The first stop in program order, which decides the outcome.
     stop: Option<Stop>,
+}
+
+impl Host for Execution<'_, '_> {
+    #[inline(always)]
+    fn slow_runs(&mut self) -> &mut SlowRuns {
+        &mut self.runner.slow
+    }
+
+    fn entity(&self) -> u64 {
+        self.run.touches.key(self.current).hash()
+    }
+
+    fn is_guessing(&self) -> bool {
+        self.has_guessed_rows || self.stop == Some(Stop::Pending)
+    }
+
+    fn takes_additions(&self) -> bool {
+        self.run.touches[self.current].accesses.is_known()
+    }
+
+    fn halt(&mut self) {
+        self.stop.get_or_insert(Stop::Pending);
+    }
 }
 
 impl Execution<'_, '_> {
@@ -219,6 +268,7 @@ impl Execution<'_, '_> {
                 if let Some((row, of)) = self.runner.predictions.predict(key, function, wants_kept)
                 {
                     (copy, origin) = (Some(WorkingCopy::of(row.clone())), of);
+                    self.has_guessed_rows = true;
                     self.runner.note_guess();
                 }
             }
@@ -262,7 +312,7 @@ impl Execution<'_, '_> {
         let calling_function = std::mem::replace(&mut self.function, function);
         let returned = match self.is_traced {
             true => self.invoke_in_span(invocation),
-            false => super::invoke(self.application, invocation, self),
+            false => slow::invoke(self.application, invocation, self),
         };
         self.function = calling_function;
         let (returned, has_written) = (self.exit(returned), self.revision() != revision);
@@ -291,7 +341,7 @@ impl Execution<'_, '_> {
     #[cold]
     fn invoke_in_span(&mut self, invocation: Invocation) -> Result<Json, Stop> {
         let span = OpenSpan::begin(self.tick, &*self.runner.monitor);
-        let returned = super::invoke(self.application, invocation, self);
+        let returned = slow::invoke(self.application, invocation, self);
         let span =
             span.end(invocation, returned.is_ok().then_some(self.tick), &*self.runner.monitor);
         self.run.recording.push(self.run.touches.key(self.current).hash(), span);
@@ -426,13 +476,15 @@ impl Execution<'_, '_> {
     }
 
     fn run_blind(&mut self, callee: usize, invocation: Invocation) {
-        let Runner { ref mut blind, stamp, time_stands_still, stack_factor, .. } = *self.runner;
+        let Runner { ref mut blind, ref mut slow, stamp, time_stands_still, stack_factor, .. } =
+            *self.runner;
         let (request, entity) = (self.request, self.run.touches.key(callee).hash());
         let accesses = &mut self.run.touches[callee].accesses;
         match blind.get_mut(usize::from(invocation.function.0)).filter(|_| self.stop.is_none()) {
             Some(backoff) => {
                 let scope = Blind {
                     accesses,
+                    slow,
                     stamp,
                     time_stands_still,
                     request,

@@ -1,10 +1,10 @@
 //! What a run leaves behind: its outcome, and what it did to each entity.
 
-use super::Outcome;
 use super::access::Accesses;
 use super::entity::WorkingCopy;
 use super::maps::MapReads;
 use super::predictions::Origin;
+use super::{Detour, Outcome};
 use crate::FunctionId;
 use crate::model::diagnostic::Recording;
 use crate::model::event::Emissions;
@@ -73,6 +73,8 @@ pub(crate) struct Run {
     pub(crate) needs_serial_rows: bool,
     /// Some function asked who began the transaction.
     pub(crate) used_caller: bool,
+    /// Why it has no outcome, if that is because of a slow function.
+    pub(crate) detour: Option<Detour>,
     /// The root comes first.
     pub(crate) touches: KeyMap<TouchedEntity>,
     /// What counts towards [`TRANSACTION_BYTES`](crate::limits::TRANSACTION_BYTES), and that limit.

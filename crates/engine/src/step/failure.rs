@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::transaction::Order;
+use crate::run::Detour;
 
 /// Identifies a chain by part of a hash. A collision only defers more transactions than necessary.
 pub(crate) type Chain = [u8; 4];
@@ -18,12 +19,24 @@ pub(crate) enum Cause {
     Conflict,
     /// A time budget is exhausted.
     Busy,
+    /// It waits for a [slow function](crate::run::slow), its own or another's.
+    Slow,
     /// The transaction's own visits have exhausted a time budget, or were interrupted.
     TooLong,
     /// A strict function ran after a write that may still fail.
     Exposed,
     /// A time budget is exhausted, and too much work is waiting for it.
     Overloaded,
+}
+
+impl From<Detour> for Cause {
+    fn from(detour: Detour) -> Self {
+        match detour {
+            Detour::Computing | Detour::Waits => Self::Slow,
+            Detour::Refused => Self::Overloaded,
+            Detour::Contended | Detour::OverLimit => Self::TooLong,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

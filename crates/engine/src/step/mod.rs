@@ -87,6 +87,8 @@ pub struct StepSummary {
     pub(crate) failures: Vec<Failure>,
     /// The functions that failed late.
     pub(crate) late_failures: Vec<FunctionId>,
+    /// The functions that have stalled a step, each with the trips to [helpers](crate::run::slow) that it has earned.
+    pub(crate) slow_functions: Vec<(FunctionId, u32)>,
     /// The first transaction that the optimistic lanes cannot finish, in a replay or after a broken grant.
     pub(crate) end: Option<Order>,
     /// The serial lane is waiting for copies.
@@ -140,6 +142,7 @@ impl StepSummary {
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);
         self.late_failures.extend(&other.late_failures);
+        self.slow_functions.extend(&other.slow_functions);
         self.end = self.end.into_iter().chain(other.end).min();
         self.serial_busy |= other.serial_busy;
         self.short_of_memory |= other.short_of_memory;

@@ -1,8 +1,10 @@
 //! Random applications, and a serial oracle to check the engine against.
 
+mod helpers;
 mod oracle;
 mod random_application;
 mod random_maps;
 
+pub use helpers::RandomHelpers;
 pub use oracle::{ExpectedEvent, Oracle};
 pub use random_application::{OwnedCall, RandomApplication, SeededRng};

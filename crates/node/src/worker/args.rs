@@ -59,6 +59,9 @@ pub(crate) struct WorkerArgs {
     pub(super) memory: MemoryArgs,
     #[command(flatten)]
     pub(super) limits: Limits,
+    /// Run as a helper of the worker that has these options
+    #[arg(long, hide = true)]
+    pub(crate) helper: bool,
     /// A fixed time between checkpoints [default: 500ms to 30s, by the work that a recovery would
     /// repeat]
     #[arg(long, env = "EPOCHWRIGHT_CHECKPOINT_GAP", value_parser = humantime::parse_duration)]

@@ -4,6 +4,7 @@
 
 mod chatty;
 mod fickle;
+mod gated;
 mod helper;
 mod machine;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 use chatty::Chatty;
 use epochwright::{Result, application, entity, functions, value};
 use fickle::Fickle;
+use gated::Gated;
 use helper::Helper;
 use nix::sys::signal::{Signal, kill, raise};
 use nix::time::ClockId;
@@ -56,6 +58,19 @@ impl Rogue {
         self.count += 1;
         indulge(vice);
         Ok(())
+    }
+
+    /// Adds 1 to the count that it found before it misbehaved.
+    pub fn add_slowly(&mut self, vice: &str) -> i64 {
+        let before = self.count;
+        indulge(vice);
+        self.count = before + 1;
+        self.count
+    }
+
+    pub fn add_slowly_at_a_time(&mut self, vice: &str) -> i64 {
+        self.text = self.now().to_string();
+        self.add_slowly(vice)
     }
 
     /// Misbehaves, and changes nothing.
@@ -221,9 +236,9 @@ fn main() -> std::process::ExitCode {
     let is_next_version = std::env::var_os("ROGUE_NEXT_VERSION").is_some();
     epochwright::main!(
         application = if is_next_version {
-            application!(Rogue, Chain, Chatty, Fickle, Novelty)
+            application!(Rogue, Chain, Chatty, Fickle, Gated, Novelty)
         } else {
-            application!(Rogue, Chain, Chatty, Fickle)
+            application!(Rogue, Chain, Chatty, Fickle, Gated)
         }
     )
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochwright_cluster::worker::{Effect, Event, Identity, Observation, PeerFrame, Worker};
 use epochwright_cluster::{Activity, EngineState, ViewNumber};
 use epochwright_engine::Engine;
-use epochwright_engine::testing::SeededRng;
+use epochwright_engine::testing::{RandomHelpers, SeededRng};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -38,6 +38,7 @@ pub(super) struct Driver {
     subscriptions: BTreeMap<u64, Rc<Scope>>,
     /// The last view in which this worker read outputs from the log.
     read_pieces_in: ViewNumber,
+    helpers: Option<RandomHelpers>,
 }
 
 impl Driver {
@@ -50,14 +51,17 @@ impl Driver {
             is_log_replicated: true,
             seed: world.rng.borrow_mut().roll(),
         };
-        let monitor = ErraticMonitor::new(
+        let mut monitor = ErraticMonitor::new(
             SeededRng(identity.seed),
             world.bad_calls.clone(),
             Arc::clone(&process.observed),
         );
         let application = Fickle::new(world);
-        let engine =
-            Engine::new(crate::actions::extend(world, application.clone()), Box::new(monitor));
+        let extended = crate::actions::extend(world, application.clone());
+        let helpers =
+            world.config.has_helpers.then(|| RandomHelpers::new(extended.clone(), identity.seed));
+        monitor.helpers.clone_from(&helpers);
+        let engine = Engine::new(extended, Box::new(monitor));
         let progress = process.liveness.borrow().progress();
         let mut settings = world.config.settings.clone();
         if world.config.is_cramped {
@@ -69,6 +73,7 @@ impl Driver {
         Self {
             worker: Worker::new(identity, settings, engine, progress),
             application,
+            helpers,
             links: Links::default(),
             store_tasks: StoreTasks::new(&host),
             control_reader: Scope::inside(&process.scope),
@@ -310,6 +315,9 @@ impl Driver {
             Effect::Observe(Observation::Epoch { stats, .. }) => {
                 if stats.skipped_opening && stats.runs > 0 {
                     world.count("epochs that ran calls without an opening");
+                }
+                if self.helpers.as_ref().is_some_and(|it| it.take_late_messages() > 0) {
+                    world.count("epochs that left a function in a helper");
                 }
                 if stats.serial > 0 {
                     world.count("epochs with a serial lane");

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::CrashKind;
-use epochwright_engine::testing::SeededRng;
-use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret, TimerRun, expiry};
+use epochwright_engine::testing::{RandomHelpers, SeededRng};
+use epochwright_engine::{
+    Function, Helpers, Monitor, RequestHash, Running, Secret, TimerRun, expiry,
+};
 use parking_lot::Mutex;
 
 use crate::additions::Outcome;
@@ -90,6 +92,7 @@ pub(super) struct ErraticMonitor {
     elapsed: Cell<Duration>,
     bad_calls: BadCalls,
     observed: Arc<Mutex<Observed>>,
+    pub(super) helpers: Option<RandomHelpers>,
 }
 
 impl ErraticMonitor {
@@ -99,7 +102,14 @@ impl ErraticMonitor {
         observed: Arc<Mutex<Observed>>,
     ) -> Self {
         let longest_tick_micros = [2, 100, 10_000, 300_000][rng.below(4) as usize];
-        Self { rng: rng.into(), longest_tick_micros, elapsed: Cell::default(), bad_calls, observed }
+        Self {
+            rng: rng.into(),
+            longest_tick_micros,
+            elapsed: Cell::default(),
+            bad_calls,
+            observed,
+            helpers: None,
+        }
     }
 }
 
@@ -112,7 +122,24 @@ impl Monitor for ErraticMonitor {
         self.elapsed.get()
     }
 
+    fn helpers(&self) -> Option<Box<dyn Helpers>> {
+        Some(Box::new(self.helpers.clone()?))
+    }
+
+    fn stays(&self) {
+        self.helpers.iter().for_each(RandomHelpers::stay);
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.must_move()
+    }
+
+    fn must_move(&self) -> bool {
+        self.helpers.as_ref().is_some_and(RandomHelpers::must_move)
+    }
+
     fn enter(&self, running: Running) {
+        self.helpers.iter().for_each(RandomHelpers::enter);
         let crash_kind = match self.bad_calls.0.get(&running.request).map(|(_, bad_call)| bad_call)
         {
             Some(BadCall::Crashes) => Some(CrashKind::Crashed),

@@ -27,6 +27,7 @@ mod repeats;
 mod replicas;
 mod restores;
 mod save_ahead;
+mod slow;
 mod standbys;
 mod store;
 mod time;
@@ -72,6 +73,7 @@ pub(super) const AREAS: &[Area] = &[
     commit::AREA,
     escrow::AREA,
     predictions::AREA,
+    slow::AREA,
     log_lines::AREA,
     timer_queues::AREA,
     detection::AREA,

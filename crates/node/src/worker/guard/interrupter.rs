@@ -1,5 +1,6 @@
-//! Stops a run that does not end on a guess, before that costs a recovery.
+//! Stops a run that is slow, so that it can move to a helper, or that does not end on a guess.
 //!
+//! The rest is for runs that cannot move, and would otherwise cost a recovery.
 //! A function that ends on every real state may loop on a predicted row or on a guessed result. Stopping such
 //! a run loses nothing: the engine fetches what it has touched, and runs it again on that.
 //!
@@ -48,6 +49,19 @@ impl Interrupter {
         Ok(Self { guard, requests, last_guess: Default::default(), stopped: BTreeMap::new() })
     }
 
+    /// For a run that has spent the last tick in functions, and not in the engine.
+    pub(super) fn move_to_helper(&self, run: u64) {
+        if self.guard.limits.helpers > 0 && self.guard.staying.load(Relaxed) != run {
+            self.guard.moved.store(run, Relaxed);
+            self.stop(run);
+        }
+    }
+
+    fn stop(&self, run: u64) {
+        self.guard.interrupted.store(run, SeqCst);
+        let _ = self.requests.try_send(());
+    }
+
     /// Takes each tick of a long run. It asks again and again, since a function may catch what stops it.
     pub(super) fn tick(&mut self, run: u64, Running { function, .. }: Running, used: Used) {
         let guesses = self.guard.guesses.load(Relaxed);
@@ -65,13 +79,16 @@ impl Interrupter {
         }
         let is_impatient = self.stopped.get(&kind).is_some_and(|at| at.elapsed() < IMPATIENCE);
         if has_used_part || is_impatient && used.cpu - before.cpu > before.cpu * PART {
-            self.guard.interrupted.store(run, SeqCst);
-            let _ = self.requests.try_send(());
+            self.stop(run);
         }
     }
 }
 
 impl CallGuard {
+    pub(super) fn is_moved(&self) -> bool {
+        self.is_interrupted() && self.moved.load(Relaxed) == self.slot.run.load(Relaxed)
+    }
+
     pub(super) fn is_interrupted(&self) -> bool {
         let run = self.interrupted.load(SeqCst);
         run != 0 && run == self.slot.run.load(Relaxed)

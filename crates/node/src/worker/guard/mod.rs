@@ -7,7 +7,7 @@
 //! view already has a quarantine decision. SIGKILL cannot be caught, so the next start finds the
 //! call in a `crash_marker` instead. If the call itself sends that signal, the `exit_trap` shows it.
 //! Each of the other `threads` has a mark that tells whether the application started it.
-//! A run that hangs on a guess is first given to the `interrupter`. The time between calls is watched by `hangs`.
+//! A run that is slow, or hangs on a guess, is first given to the `interrupter`. The time between calls is watched by `hangs`.
 //!
 //! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
 
@@ -25,6 +25,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
@@ -33,10 +34,12 @@ use epochwright_log::{Log, Stream};
 pub(super) use hangs::HangWatch;
 pub(crate) use threads::mark_runtime_threads;
 use tokio::runtime::Handle;
-pub(super) use watchdog::{IS_STOPPING, replace_process};
+pub(super) use watchdog::{IS_STOPPING, Usage, replace_process};
 
 use self::crash_marker::CrashMarker;
 use self::monitor::CallMonitor;
+pub(super) use self::monitor::{cpu_time, log_panics};
+use super::helpers::Pool;
 use super::metrics::Metrics;
 use crate::health::HealthReporter;
 use crate::tuning::TUNING;
@@ -55,6 +58,20 @@ pub(super) struct Limits {
     /// A call whose functions run for longer than this is logged, with its request ID
     #[arg(long, env = "EPOCHWRIGHT_SLOW_CALL", default_value = "50ms", value_name = "DURATION")]
     slow_call: humantime::Duration,
+    /// The most processes in which slow functions run, of which one function may use half. With 0 they run in
+    /// the worker, and hold up all calls
+    #[arg(long, env = "EPOCHWRIGHT_HELPERS", default_value_t = 8, value_name = "PROCESSES")]
+    pub(super) helpers: u16,
+}
+
+impl Limits {
+    pub(super) fn is_passed(&self, time: Duration, grown_mib: u64) -> Option<CrashKind> {
+        if time > *self.call_time {
+            Some(CrashKind::Hung)
+        } else {
+            (grown_mib > self.call_memory).then_some(CrashKind::OverMemoryLimit)
+        }
+    }
 }
 
 /// The call that is running. Only the engine thread writes it, so relaxed stores are enough.
@@ -113,9 +130,9 @@ impl CallSlot {
 
 pub(super) struct CallGuard {
     worker: String,
-    limits: Limits,
+    pub(super) limits: Limits,
     log: Arc<dyn Log>,
-    application: Arc<dyn Application>,
+    pub(super) application: Arc<dyn Application>,
     runtime: Handle,
     slot: CallSlot,
     progress: hangs::EngineProgress,
@@ -129,6 +146,11 @@ pub(super) struct CallGuard {
     may_be_stale: AtomicBool,
     /// The last run that was told to stop.
     interrupted: AtomicU64,
+    /// The last that was so told because it is slow, and the last that [never is](Monitor::stays).
+    moved: AtomicU64,
+    staying: AtomicU64,
+    /// Counts the engine's waits for helpers, and is odd during one.
+    helper_waits: AtomicU64,
     charged: charges::Charges,
     /// The present view's replay is over.
     has_recovered: AtomicBool,
@@ -168,6 +190,9 @@ impl CallGuard {
             guesses,
             may_be_stale: AtomicBool::new(false),
             interrupted,
+            moved: AtomicU64::new(0),
+            staying: AtomicU64::new(0),
+            helper_waits: AtomicU64::new(0),
             application,
             has_recovered: false.into(),
             retry_mark: threads::RUNTIME.into(),
@@ -176,8 +201,16 @@ impl CallGuard {
         })
     }
 
-    pub(super) fn monitor(self: &Arc<Self>, metrics: Metrics) -> Box<dyn Monitor> {
-        Box::new(CallMonitor::install(Arc::clone(self), metrics))
+    pub(super) fn monitor(self: &Arc<Self>, metrics: Metrics) -> std::io::Result<Box<dyn Monitor>> {
+        Ok(Box::new(CallMonitor::install(Arc::clone(self), metrics, Pool::start(self)?)))
+    }
+
+    /// The running call is not charged for that, since its helper has limits of its own.
+    pub(super) fn wait_for_helper<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.helper_waits.fetch_add(1, Relaxed);
+        let waited = wait();
+        self.helper_waits.fetch_add(1, Relaxed);
+        waited
     }
 
     /// Must be called on the engine's thread.

@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_cluster::{ControlRecord, SlowCall};
-use epochwright_engine::{Function, FunctionId, Monitor, RequestHash, Running};
+use epochwright_engine::{Function, FunctionId, Helpers, Monitor, RequestHash, Running};
 use epochwright_log::Stream;
 use nix::time::ClockId;
 
-use super::{CallGuard, Metrics, crash_handlers, exit_trap, threads};
+use super::{CallGuard, Metrics, Pool, crash_handlers, exit_trap, threads};
 use crate::tuning::TUNING;
 
 thread_local! {
@@ -22,6 +22,7 @@ thread_local! {
 pub(super) struct CallMonitor {
     guard: Arc<CallGuard>,
     metrics: Metrics,
+    helpers: Option<Pool>,
     started: Instant,
     runs: Cell<u64>,
     /// The thread's CPU time before a metered run.
@@ -31,29 +32,42 @@ pub(super) struct CallMonitor {
 }
 
 impl CallMonitor {
-    /// Also installs the panic hook. Panics of the runtime itself are reported as usual.
-    pub(super) fn install(guard: Arc<CallGuard>, metrics: Metrics) -> Self {
-        let usual = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            if !IN_APPLICATION.get() {
-                usual(panic);
-            } else if LAST_REPORT
-                .get()
-                .is_none_or(|last| last.elapsed() > TUNING.guard.panic_log_interval)
-            {
-                LAST_REPORT.set(Some(Instant::now()));
-                tracing::warn!(
-                    "a function {panic}\n(its call aborts, unless this run was speculative)"
-                );
-            }
-        }));
+    pub(super) fn install(guard: Arc<CallGuard>, metrics: Metrics, helpers: Option<Pool>) -> Self {
+        log_panics(false);
         let (runs, metered_from, has_left_crash_marker, has_set_trap) = Default::default();
         let started = Instant::now();
-        Self { guard, metrics, started, runs, metered_from, has_left_crash_marker, has_set_trap }
+        Self {
+            guard,
+            metrics,
+            helpers,
+            started,
+            runs,
+            metered_from,
+            has_left_crash_marker,
+            has_set_trap,
+        }
     }
 }
 
-fn cpu_time() -> Duration {
+/// Installs the panic hook. Panics of the runtime itself are reported as usual, except on this thread if it
+/// `only_runs_functions`.
+pub(in crate::worker) fn log_panics(only_runs_functions: bool) {
+    IN_APPLICATION.set(only_runs_functions);
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !IN_APPLICATION.get() {
+            usual(panic);
+        } else if LAST_REPORT.get().is_none_or(|at| at.elapsed() > TUNING.guard.panic_log_interval)
+        {
+            LAST_REPORT.set(Some(Instant::now()));
+            tracing::warn!(
+                "a function {panic}\n(its call aborts, unless this run was speculative)"
+            );
+        }
+    }));
+}
+
+pub(in crate::worker) fn cpu_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("a thread can read its own clock").into()
 }
 
@@ -77,8 +91,25 @@ impl Monitor for CallMonitor {
         let metered = self.metered_from.take().map_or(Duration::ZERO, |from| {
             cpu_time().saturating_sub(from).max(TUNING.guard.shortest_run.min(call_time / 1000))
         });
+        self.share_of_limit(watched.max(metered))
+    }
+
+    fn share_of_limit(&self, time: Duration) -> u16 {
         // Rounding at random keeps the sum of many small shares right.
-        (1000.0 * watched.max(metered).div_duration_f64(call_time) + rand::random::<f64>()) as u16
+        (1000.0 * time.div_duration_f64(*self.guard.limits.call_time) + rand::random::<f64>())
+            as u16
+    }
+
+    fn helpers(&self) -> Option<Box<dyn Helpers>> {
+        Some(Box::new(self.helpers.clone()?))
+    }
+
+    fn stays(&self) {
+        self.guard.staying.store(self.guard.slot.run.load(Relaxed), Relaxed);
+    }
+
+    fn must_move(&self) -> bool {
+        self.guard.is_moved()
     }
 
     fn meter(&self) {

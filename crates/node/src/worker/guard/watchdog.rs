@@ -29,11 +29,11 @@ use crate::tuning::TUNING;
 
 /// The kernel's statistics of the engine thread.
 #[derive(Clone, Copy)]
-pub(super) struct Usage {
-    pub(super) is_asleep: bool,
+pub(in crate::worker) struct Usage {
+    pub(in crate::worker) is_asleep: bool,
     /// It has a CPU, or waits for one.
     is_runnable: bool,
-    pub(super) cpu: Duration,
+    pub(in crate::worker) cpu: Duration,
     /// The resident memory of the whole process.
     resident_bytes: u64,
 }
@@ -97,6 +97,8 @@ fn watch(
 ) -> (Running, CrashKind) {
     let mut pulse = Pulse::default();
     let (mut last_run, mut slow_run) = (0, None);
+    // A run whose reach grows spends its time in the engine, and no helper would make it quicker.
+    let (mut last_waits, mut opening_of_reach) = (0, None::<(u32, Usage)>);
     loop {
         thread::sleep(TUNING.guard.watchdog_tick);
         let present = guard.slot.read();
@@ -108,14 +110,22 @@ fn watch(
         }
         // The reading belongs to this run only if the run is still going afterwards.
         let usage = Usage::read(stat).filter(|_| guard.slot.read() == Some((run, running)));
-        if std::mem::replace(&mut last_run, run) != run {
+        let (waits, reach) = (guard.helper_waits.load(Relaxed), guard.reach.load(Relaxed));
+        let has_waited = std::mem::replace(&mut last_waits, waits) != waits || waits % 2 == 1;
+        let is_new = std::mem::replace(&mut last_run, run) != run || has_waited;
+        let earlier = opening_of_reach.filter(|(before, _)| *before == reach && !is_new);
+        opening_of_reach = earlier.or(usage.map(|usage| (reach, usage)));
+        if is_new {
             slow_run = None;
-            if usage.is_some_and(|it| it.is_asleep) {
+            if usage.is_some_and(|it| it.is_asleep) && waits.is_multiple_of(2) {
                 guard.charged.add(running.request, TUNING.guard.watchdog_tick);
             }
             continue;
         }
         let Some(usage) = usage else { continue };
+        if earlier.is_some_and(|(_, then)| usage.has_worked_since(then)) {
+            interrupter.move_to_helper(run);
+        }
         let SlowRun { opening, slept, used, runnable, seen, is_reported } =
             slow_run.get_or_insert(SlowRun {
                 opening: usage,
@@ -128,17 +138,15 @@ fn watch(
         *slept += TUNING.guard.watchdog_tick * u32::from(usage.is_asleep);
         let before = std::mem::replace(used, usage.cpu - opening.cpu + *slept);
         guard.charged.add(running.request, used.saturating_sub(before));
-        let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
+        let grown_mib = usage.grown_mib(*opening);
         interrupter.tick(run, running, Used { cpu: usage.cpu - opening.cpu, mib: grown_mib });
         // A longer gap is a freeze.
         let gap =
             std::mem::replace(seen, Instant::now()).elapsed().min(10 * TUNING.guard.watchdog_tick);
         *runnable += gap * u32::from(usage.is_runnable);
         let is_starved = *runnable > *guard.limits.call_time * TUNING.guard.starved_call_times;
-        let crash_kind = if *used > *guard.limits.call_time {
-            CrashKind::Hung
-        } else if grown_mib > guard.limits.call_memory {
-            CrashKind::OverMemoryLimit
+        let crash_kind = if let Some(passed) = guard.limits.is_passed(*used, grown_mib) {
+            passed
         } else if is_starved
             && !running.suspect
             && !running.is_isolated_retry
@@ -168,7 +176,8 @@ fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: Crash
     // A run that is merely long needs its guesses, or it would find one entity at a time.
     let reach = guard.reach.load(Relaxed);
     let is_stuck = reach == 0 && crash_kind != CrashKind::Starved;
-    let was_predicted = guard.guesses.load(Relaxed) > 0 && (is_stuck || guard.is_interrupted());
+    let was_predicted = guard.guesses.load(Relaxed) > 0
+        && (is_stuck || guard.is_interrupted() && !guard.is_moved());
     let was_looking_ahead = guard.is_looking_ahead.load(Relaxed);
     let crash_report = CrashReport { reach, was_predicted, was_looking_ahead, ..crash_report };
     let (done, reported) = mpsc::channel();
@@ -205,8 +214,18 @@ pub(in crate::worker) fn replace_process() -> ! {
 }
 
 impl Usage {
+    pub(in crate::worker) fn grown_mib(self, earlier: Self) -> u64 {
+        self.resident_bytes.saturating_sub(earlier.resident_bytes) >> 20
+    }
+
+    /// Whether the thread has computed or slept for most of a tick since then.
+    fn has_worked_since(self, earlier: Self) -> bool {
+        self.is_asleep && earlier.is_asleep
+            || self.cpu - earlier.cpu > TUNING.guard.watchdog_tick / 2
+    }
+
     /// The fields are those of proc_pid_stat(5), which counts them from 1.
-    pub(super) fn read(stat: &File) -> Option<Self> {
+    pub(in crate::worker) fn read(stat: &File) -> Option<Self> {
         let mut line = [0; 1024];
         let length = stat.read_at(&mut line, 0).ok()?;
         let (_, from_third) = str::from_utf8(&line[..length]).ok()?.rsplit_once(") ")?;

@@ -1,4 +1,6 @@
 //! Calls that hang or kill their worker, and innocent calls that look as if they did.
+//!
+//! These workers have no helpers, so all of it happens in their own process, as it can in any worker.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
@@ -85,7 +87,7 @@ fn check_retry_elsewhere(rig: &Rig, crash_kind: &str) {
 }
 
 fn is_set_aside_after_a_retry_elsewhere(vice: &str, crash_kind: &str) {
-    let rig = Rig::start(3);
+    let rig = Rig::without_helpers(3);
     contain(&rig, &[vice]);
     check_retry_elsewhere(&rig, crash_kind);
 }
@@ -97,7 +99,7 @@ fn a_call_that_spins() {
 
 #[test]
 fn a_starved_worker_lets_others_commit_before_it_has_judged_a_call_that_spins() {
-    let rig = Rig::start(1);
+    let rig = Rig::without_helpers(1);
     let pid = rig.cluster.manifest().with_role(Role::Worker).next().unwrap().pid;
     thread::scope(|scope| {
         let bad = [line("bad", "0", "commit", json!({"vice": "spin"}))];
@@ -131,7 +133,7 @@ fn spinning_worker(rig: &Rig) -> u32 {
 
 #[test]
 fn a_call_that_spins_while_its_worker_is_evicted() {
-    let rig = Rig::start(3);
+    let rig = Rig::without_helpers(3);
     thread::scope(|scope| {
         scope.spawn(|| contain(&rig, &["spin"]));
         let pid = spinning_worker(&rig);
@@ -144,7 +146,7 @@ fn a_call_that_spins_while_its_worker_is_evicted() {
 
 #[test]
 fn a_long_call_that_is_reported_only_after_its_heir_has_begun_it_is_set_aside() {
-    let (rig, began) = (Rig::start(3), Instant::now());
+    let (rig, began) = (Rig::without_helpers(3), Instant::now());
     let bad = [line("bad", "", "survey", json!({"count": 20_000, "vice": "spin"}))];
     thread::scope(|scope| {
         let replies = scope.spawn(|| rig.client.insist(&bad));
@@ -172,12 +174,12 @@ fn a_call_that_aborts() {
 
 #[test]
 fn a_call_that_blocks_with_the_lock_of_the_output_on_the_only_worker() {
-    contain(&Rig::start(1), &["block"]);
+    contain(&Rig::without_helpers(1), &["block"]);
 }
 
 #[test]
 fn several_bad_calls_at_once_stay_set_aside_after_a_restart() {
-    let mut rig = Rig::start(3);
+    let mut rig = Rig::without_helpers(3);
     contain(&rig, &["exit", "overflow", "fault"]);
     rig.cluster.kill_everything().unwrap();
     rig.cluster.start_again(&["--workers", "2"]).unwrap();
@@ -187,7 +189,7 @@ fn several_bad_calls_at_once_stay_set_aside_after_a_restart() {
 
 #[test]
 fn other_calls_commit_between_the_isolated_retries_of_dozens() {
-    let replies = contain(&Rig::start(4), &["abort"; 24]);
+    let replies = contain(&Rig::without_helpers(4), &["abort"; 24]);
     let last = |first| replies[first..].iter().step_by(2).map(|r| r["position"][0].as_u64()).max();
     assert!(last(1) < last(0), "{replies:?}");
 }
@@ -195,7 +197,7 @@ fn other_calls_commit_between_the_isolated_retries_of_dozens() {
 /// It takes over a minute just to report them all, and clients keep resending them.
 #[test]
 fn other_calls_commit_while_hundreds_hang() {
-    let rig = Rig::start(3);
+    let rig = Rig::without_helpers(3);
     let spin = |n| line(&format!("bad-{n}"), &format!("{n}"), "commit", json!({"vice": "spin"}));
     let (bad, is_over) = (Vec::from_iter((0..300).map(spin)), AtomicBool::new(false));
     let reported = || {
@@ -228,7 +230,7 @@ fn other_calls_commit_while_hundreds_hang() {
 
 #[test]
 fn innocent_calls_of_a_suspect_function_are_only_delayed() {
-    let rig = Rig::start(3);
+    let rig = Rig::without_helpers(3);
     let vices = (0..60).map(|n| if n % 10 == 0 { "abort" } else { "none" });
     let call = |(n, vice)| line(&format!("r{n}"), &format!("{n}"), "commit", json!({"vice": vice}));
     let replies = rig.client.insist(&Vec::from_iter(vices.clone().enumerate().map(call)));
@@ -242,7 +244,7 @@ fn innocent_calls_of_a_suspect_function_are_only_delayed() {
 
 #[test]
 fn a_call_that_gets_its_worker_killed() {
-    let mut rig = Rig::start(2);
+    let mut rig = Rig::without_helpers(2);
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&["--workers", "2"]).unwrap();
     // Nothing tells these kills from those of an operator, so the call gets no final reply.
@@ -275,7 +277,7 @@ fn a_call_that_gets_its_worker_killed() {
 #[test]
 fn calls_that_end_their_process_without_a_trace_are_set_aside() {
     for vice in ["interrupt", "kill", "vanish", "signal", "signal the process"] {
-        let mut rig = Rig::start(2);
+        let mut rig = Rig::without_helpers(2);
         rig.cluster.stop().unwrap();
         rig.cluster.start_again(&["--workers", "2"]).unwrap();
         let began = Instant::now();
@@ -286,7 +288,7 @@ fn calls_that_end_their_process_without_a_trace_are_set_aside() {
 
 #[test]
 fn a_call_that_vanishes_is_set_aside_although_screening_has_held_it() {
-    let mut rig = Rig::start(1);
+    let mut rig = Rig::without_helpers(1);
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&["--workers", "1"]).unwrap();
     let screenings = |rig: &Rig| rig.log("worker-0").matches("input is screened").count();
@@ -313,14 +315,14 @@ fn a_call_that_vanishes_is_set_aside_although_screening_has_held_it() {
 
 #[test]
 fn a_call_that_waits_for_its_crashing_thread_is_set_aside_without_a_supervisor() {
-    let rig = Rig::start(3);
+    let rig = Rig::without_helpers(3);
     contain(&rig, &["overflow on a thread"]);
     rig.client.await_workers(3);
 }
 
 #[test]
 fn a_call_that_does_not_wait_for_its_crashing_thread_is_set_aside() {
-    let mut rig = Rig::start(2);
+    let mut rig = Rig::without_helpers(2);
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&["--workers", "2"]).unwrap();
     contain(&rig, &["outlive a thread"]);
@@ -329,7 +331,7 @@ fn a_call_that_does_not_wait_for_its_crashing_thread_is_set_aside() {
 #[test]
 fn crashes_of_threads_that_may_not_be_the_calls_count_as_kills() {
     for vice in ["outlive the pool", "wait for the pool", "wait for the runtime"] {
-        let mut rig = Rig::start(1);
+        let mut rig = Rig::without_helpers(1);
         rig.cluster.stop().unwrap();
         rig.cluster.start_again(&["--workers", "1"]).unwrap();
         let call = [line("innocent", "0", "commit", json!({"vice": vice}))];
@@ -352,7 +354,7 @@ fn crashes_of_threads_that_may_not_be_the_calls_count_as_kills() {
 }
 
 fn is_set_aside_after_thousands_of_reads(vice: &str) {
-    let (rig, began) = (Rig::start(2), Instant::now());
+    let (rig, began) = (Rig::without_helpers(2), Instant::now());
     let bad = [line("bad", "", "survey", json!({"count": 20_000, "vice": vice}))];
     assert_eq!(rig.client.insist(&bad)[0]["error"]["code"], "set_aside");
     assert!(began.elapsed() < PROMISED);
@@ -383,7 +385,7 @@ fn toil(rig: &mut Rig, strikes: usize, mut strike: impl FnMut(&mut Rig, u32)) ->
 
 #[test]
 fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
-    let mut rig = Rig::start(1);
+    let mut rig = Rig::without_helpers(1);
     let mut blows = ["SIGKILL", "SIGKILL", "SIGSEGV", "SIGKILL", "SIGKILL", "SIGSTOP"].into_iter();
     let reply = toil(&mut rig, blows.len(), |rig, pid| {
         let blow = blows.next().unwrap();
@@ -401,7 +403,7 @@ fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
                 .is_none_or(|s| s.contains("zombie") && s.contains("Threads:\t1\n"))
                 .then_some(())
         });
-        rig.cluster.revive("worker-0").unwrap();
+        rig.revive("worker-0");
     });
     assert_eq!(reply["result"], 1, "{reply}");
     let log = rig.log("worker-0");
@@ -412,7 +414,7 @@ fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
 #[test]
 #[ignore = "slow: starts a cluster"]
 fn a_loop_that_only_a_guess_makes_endless_costs_no_recovery() {
-    let rig = Rig::start(3);
+    let rig = Rig::without_helpers(3);
     for (turn, key) in (1..3).flat_map(|turn| (0..30).map(move |key| (turn, key))) {
         let (step, leader) = (1 + key % 2 * 4, format!("{key}-leader"));
         let add = |n| line(&format!("{turn}-{key}-{n}"), &leader, "add", json!({}));

@@ -6,9 +6,10 @@ use crate::rig::{Rig, Started, eventually, line};
 
 #[test]
 fn a_worker_that_a_leak_keeps_short_of_memory_restarts_and_takes_calls_again() {
-    let rig = Rig::start(1);
+    let rig = Rig::without_helpers(1);
     rig.cluster.kill("worker-0").unwrap();
-    let _worker = Started::by(rig.command("worker-0").args(["--memory-limit", "512"]));
+    let _worker =
+        Started::by(rig.command("worker-0").args(["--memory-limit", "512", "--helpers", "0"]));
     rig.client.insist(&[line("leak", "", "commit", json!({"vice": "leak"}))]);
     let mut calls = (0..).map(|n| line(&format!("call-{n}"), "", "time", json!({})));
     eventually("a refusal", || rig.client.attempt(&[calls.next()?]).is_none().then_some(()));

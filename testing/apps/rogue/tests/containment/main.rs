@@ -7,6 +7,7 @@ mod damage;
 mod diagnosis;
 mod full_log;
 mod held_keys;
+mod helpers;
 mod leaks;
 mod lost_objects;
 mod outputs;

@@ -36,7 +36,7 @@ impl Drop for Ending<'_> {
 }
 
 fn is_quarantined(workers: usize) {
-    let mut rig = Rig::start(workers);
+    let mut rig = Rig::without_helpers(workers);
     let options = ["--workers", &workers.to_string()];
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&options).unwrap();
@@ -93,7 +93,7 @@ fn input_that_kills_the_only_worker_is_quarantined() {
 
 /// No supervisor restarts these workers.
 fn commits_resume_beside_hangs(workers: usize) {
-    let rig = Rig::start(workers);
+    let rig = Rig::without_helpers(workers);
     rig.client.await_workers(workers);
     let poison = [line("bad", "bad", "commit", json!({"vice": "sleep later"}))];
     let (client, is_over) = (rig.client.clone(), AtomicBool::new(false));
@@ -129,7 +129,7 @@ fn input_that_hangs_the_only_worker_is_quarantined() {
 
 #[test]
 fn a_worker_that_spins_outside_any_function_restarts() {
-    let rig = Rig::start(1);
+    let rig = Rig::without_helpers(1);
     assert_eq!(
         rig.client.attempt(&[line("bad", "bad", "commit", json!({"vice": "spin later"}))]),
         None
@@ -140,7 +140,7 @@ fn a_worker_that_spins_outside_any_function_restarts() {
 
 #[test]
 fn workers_that_freeze_in_quick_succession_start_no_screening() {
-    let rig = Rig::start(7);
+    let rig = Rig::without_helpers(7);
     let frozen = [6, 5, 4, 3].map(|left| {
         let pid = rig.process(&format!("worker-{left}")).pid;
         signal(pid, "SIGSTOP");
@@ -154,7 +154,7 @@ fn workers_that_freeze_in_quick_succession_start_no_screening() {
 
 #[test]
 fn four_quick_kills_with_commits_between_them_start_no_screening() {
-    let rig = Rig::start(5);
+    let rig = Rig::without_helpers(5);
     for left in [4, 3, 2, 1] {
         signal(rig.process(&format!("worker-{left}")).pid, "SIGKILL");
         rig.client.await_workers(left);
@@ -165,7 +165,7 @@ fn four_quick_kills_with_commits_between_them_start_no_screening() {
 
 #[test]
 fn other_calls_commit_beside_a_stream_of_poison_with_new_ids() {
-    let mut rig = Rig::start(1);
+    let mut rig = Rig::without_helpers(1);
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&["--workers", "1"]).unwrap();
     let starts = || logs(&rig).matches("worker: listening").count();

@@ -16,7 +16,7 @@ fn read(label: &str, key: &str, vice: &str) -> Value {
 }
 
 fn is_set_aside(workers: usize, vice: &str) {
-    let rig = Rig::start(workers);
+    let rig = Rig::without_helpers(workers);
     rig.client.call("first", "0", "add");
     let began = Instant::now();
     let lines =
@@ -49,7 +49,7 @@ fn a_read_that_panics_is_aborted() {
 
 #[test]
 fn a_read_that_kills_workers_after_it_has_run_is_quarantined() {
-    let mut rig = Rig::start(3);
+    let mut rig = Rig::without_helpers(3);
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&["--workers", "3"]).unwrap();
     let innocent = Vec::from_iter((0..50).map(|n| read(&format!("{n}"), &format!("{n}"), "none")));

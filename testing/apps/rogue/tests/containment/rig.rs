@@ -11,11 +11,13 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const WAIT_LIMIT: Duration = Duration::from_secs(120);
+const NO_HELPERS: (&str, &str) = ("EPOCHWRIGHT_HELPERS", "0");
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Rig {
     pub cluster: Cluster,
     pub client: Client,
+    revived: Vec<Started>,
     dir: TempDir,
 }
 
@@ -28,6 +30,17 @@ pub(crate) struct Started(pub Child);
 impl Rig {
     pub(crate) fn start(workers: usize) -> Self {
         Self::start_with(workers, &[])
+    }
+
+    /// For a vice that must strike the worker itself.
+    pub(crate) fn without_helpers(workers: usize) -> Self {
+        Self::start_program(env!("CARGO_BIN_EXE_rogue"), workers, &[], &[NO_HELPERS])
+    }
+
+    /// Starts a dead worker again, without helpers.
+    pub(crate) fn revive(&mut self, name: &str) {
+        let worker = Started::by(self.command(name).env_clear().envs([NO_HELPERS]));
+        self.revived.push(worker);
     }
 
     pub(crate) fn start_with(workers: usize, more_options: &[&str]) -> Self {
@@ -44,7 +57,12 @@ impl Rig {
         let options = ["--workers", &workers.to_string(), "--partitions", "8", "--no-restart"];
         let options = [&options, more_options].concat();
         let cluster = Cluster::start_with(program, dir.path(), &options, environment).unwrap();
-        Self { client: Client(cluster.manifest().gateways[0].clone()), cluster, dir }
+        Self {
+            client: Client(cluster.manifest().gateways[0].clone()),
+            cluster,
+            revived: Vec::new(),
+            dir,
+        }
     }
 
     pub(crate) fn path(&self, name: &str) -> PathBuf {
