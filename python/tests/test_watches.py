@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, up, wait_until
+from cluster import Cluster, run, up, wait_until
 from epochwright import Aborted, AsyncClient, Client, Rejected
 from epochwright.testing import Kit
 from issuer import Issuer, serving
@@ -76,6 +76,17 @@ def test_watches_follow_maps_indexes_and_the_time_and_outlive_their_gateway(
         home.close()
         assert list(home) == []
     assert list(fans) == []
+
+
+def test_a_watch_follows_an_upgrade_that_writes_nothing(tmp_path: Path) -> None:
+    later = tmp_path / "later.py"
+    later.write_text(APP.read_text().replace('"welcome"', '"hello"'))
+    with up(APP, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=120) as client:
+        greeting = client.watch(Town, "oslo").greeting()
+        assert next(greeting) == "welcome, None"
+        upgraded = run("upgrade", later, "--dir", cluster.folder)
+        assert upgraded.returncode == 0, upgraded.stderr
+        assert next(greeting) == "hello, None"
 
 
 def test_a_cancelled_wait_loses_no_value(cluster: Cluster) -> None:
