@@ -42,7 +42,7 @@ The flag and the answer are one message, so a lost frame cannot leave a private 
 A value is written out once. Each connection thread gets one message for an epoch, and each watcher has one slot, which a newer value replaces. A stream writes at most every 100 ms, 16 streams at a time, so that calls on the same thread are served between.
 
 An idle watcher on a connection of its own took **30.0 kB** inside hyper. hyper also does not notice a closed connection while it only writes, so a user's closed watches would have counted against their limit for up to ten seconds.
-The gateway now takes the socket from hyper once the response is a watch. That leaves **12.0 kB**, by the growth of the resident memory over 14,000 connections.
+The gateway now takes the socket from hyper once the response is a watch. The benchmark then shows **6.6 to 6.9 kB**. A development build, with a script that opened 14,000 connections, grew by 12.0 kB for each.
 
 **A client's own calls.** A value that is older than the client's last call cannot simply be dropped: if that call did not change it, no other comes. Showing a fresh read in its place is wrong too. The stream has A, the read shows B, and the state goes back to A before the gateway looks, which then sends nothing.
 So the read is only a check. The stream's value is shown once a read agrees with it.
@@ -51,12 +51,30 @@ A client's watches are the lines of one request, which is sent again when they c
 
 ## Figures
 
-FIGURES
+[The benchmark's page](../docs/benchmarks/crowd.md) has the method and every run.
+
+| | target | measured |
+|---|---|---|
+| an idle watcher | 16 kB | 6.6 to 6.9 kB, or 0.6 on a shared connection |
+| 250,000 watchers on 8 cores | 500,000 messages a second, 500 ms old at p99 | all 1,000,000, at 122 to 130 ms, on 2.4 cores, over 10,000 connections |
+| the workers, from 2,000 watchers to 250,000 | no rise | 4.3 cores, and 3.7 to 3.9 |
+| reads of one map of 2,000 entities | 50,000 a second | 49,000 when 50,000 are offered, counting the time of the last answers, on 0.2 cores of the gateway |
+| the sale's p99 beside 250,000 watchers | 10% higher | **missed:** 12 to 68% higher at another gateway, and 52 to 123% at the same |
+
+The first build met the other targets, except for memory, so we did not profile it. Sharing and finishing begun reads were measured only together.
+
+**We have not found what slows the sale.** What the runs show:
+
+- With 2,000 watchers its p50 does not move, and its p99 rises by 1.4 to 2.8 ms, or 9 to 21%. That is the price of 8,000 runs a second and of the outputs' reader, and it is about the whole target.
+- With 250,000 the workers do the same runs, yet use less CPU time, and the p50 rises by 0.5 to 2.8 ms. So their epochs are longer for a reason that is not their work. The crowd and its gateway then use 4 more cores of the same virtual machine, whose cores waited for their host for 18 to 35 s in a run. The sale's sender is in the crowd's process.
+  That phase also came first, on a new cluster, which was our mistake in the order of the phases. A run on separate machines would tell.
+- At the same gateway, a call's request and its reply can each wait behind a turn of 16 writes and an epoch's values. Fewer streams in a turn, or threads of their own for the connections that only watch, are the next things to try.
+- Beside the large read the p50 rises by 4 ms, since its runs follow each other with no rest, on the thread of one worker that every step waits for.
 
 ## How it is checked
 
 The simulator's `--watches` checks every value against the serial run, and also each value that a gateway takes for current, at the newest epoch that it has noted. The last values alone would hide a missed change behind any later one.
-The first 324 seeds passed, with 360,000 such checks. MUTANTS
+The first 324 seeds passed, with 360,000 such checks.
 Its applications never look at their callers, so a model in `cluster::shared_reads::tests` covers those. A test on real processes records 72 watches while workers, gateways and the log are killed or frozen.
 
 ## What is left
