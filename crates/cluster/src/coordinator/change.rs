@@ -83,10 +83,6 @@ impl Coordinator {
     /// The most urgent change, if any.
     pub(super) fn wanted_change(&mut self, now: Duration) -> Option<Change> {
         let health = self.heartbeats.health(self.members.as_ref(), &self.log);
-        // This coordinator is behind. Only a member can show that, since others may follow another log.
-        if health.heard.iter().any(|member| member.condition.view > health.number) {
-            return None;
-        }
         let mut faults = self.detector.examine(now, &health);
         let slow = Vec::from_iter(faults.extract_if(.., |(_, it)| it.fault == Fault::Slow));
         self.owners.laggards.examine(now, &health, &slow);
@@ -242,7 +238,7 @@ impl Coordinator {
             TUNING.views.proposal_timeout
         } else if faults.iter().any(|(faulty, _)| health.is_in_steps(faulty)) {
             TUNING.views.eviction_delay
-        } else if alive < evicted.len() {
+        } else if evicted.iter().any(|(_, it)| *it == Fault::Dead || it.is_about_store()) {
             // Only checkpoints wait for a member that owns nothing, and a new home view ends every handover.
             TUNING.detection.overdue
         } else {
@@ -323,8 +319,11 @@ impl Coordinator {
         // A move discards the checkpoint in flight, and load may be uneven again before the next is stored.
         let awaits_first_checkpoint = !self.log.has_saved_home()
             && health.heard.iter().any(|it| it.condition.checkpoint.is_some());
-        let imbalance =
-            self.balance.imbalance.filter(|_| self.is_settled() && !awaits_first_checkpoint)?;
+        // While some members stand by, the owners' loads do not follow the home view's shares.
+        let imbalance = self
+            .balance
+            .imbalance
+            .filter(|_| self.is_settled() && !awaits_first_checkpoint && health.is_at_home())?;
         // A return to equal counts gains less.
         let delay =
             if imbalance == Imbalance::Load { REBALANCE_DELAY } else { 2 * REBALANCE_DELAY };

@@ -1,10 +1,12 @@
 //! Finds the best owners among the members that have copies, and says whether they are worth a handover.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use epochwright_engine::{PartitionId, WorkerIndex};
 
 use super::Reason;
+use super::debts::Debts;
 use super::demand::Demand;
 use super::echoes::Lateness;
 use super::heartbeats::ClusterHealth;
@@ -77,6 +79,8 @@ impl<'a> Choice<'a> {
     /// `usual` is the median lateness.
     pub(super) fn improvement(
         &self,
+        now: Duration,
+        debts: &mut Debts,
         demand: &Demand,
         usual: f32,
     ) -> Option<(Vec<WorkerIndex>, Reason)> {
@@ -88,6 +92,11 @@ impl<'a> Choice<'a> {
         let latest = best.iter().map(of).fold(usual / FACTOR, f32::max);
         let late =
             BTreeSet::from_iter(self.present.iter().filter(|it| is_clearly_later(of(it), latest)));
+        debts.charge(now, self.members, self.lateness, [FACTOR * latest + MARGIN, usual]);
+        let is_due = |it: &&WorkerIndex| {
+            self.slowdowns[usize::from(**it)].is_some()
+                || debts.is_due(&self.members[usize::from(**it)])
+        };
         let returns = |it: &WorkerIndex| {
             self.slowdowns[usize::from(*it)].is_none() && !self.present.contains(it)
         };
@@ -101,7 +110,7 @@ impl<'a> Choice<'a> {
                 None => format!("{name} ({:.1} ms)", of(it) * 1e3),
             }
         });
-        (!late.is_empty()).then(|| (best, Reason::Lateness(names.collect())))
+        late.iter().any(is_due).then(|| (best, Reason::Lateness(names.collect())))
     }
 
     fn best(&self, demand: &Demand, usual: f32) -> Vec<WorkerIndex> {

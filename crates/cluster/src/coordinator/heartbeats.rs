@@ -171,6 +171,7 @@ impl HeartbeatTable {
             view,
             newest: log.view(),
             number,
+            home_number: log.home().map_or(0, |home| home.number),
             version,
             members,
             heard,
@@ -187,6 +188,7 @@ pub(super) struct ClusterHealth<'a> {
     /// The same, but after a handover it has only the owners.
     pub(super) newest: Option<&'a View>,
     pub(super) number: ViewNumber,
+    pub(super) home_number: ViewNumber,
     pub(super) version: u64,
     pub(super) members: &'a [Member],
     /// The heartbeats of the members that can be heard. Only their probe reports are used.

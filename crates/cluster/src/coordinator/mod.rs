@@ -28,6 +28,7 @@
 mod balance;
 mod change;
 mod choice;
+mod debts;
 mod demand;
 mod detector;
 mod echoes;
@@ -263,7 +264,14 @@ impl Coordinator {
         let now = self.clock.read(now);
         self.heartbeats.advance(now);
         self.detector.noise.note_stall(std::mem::take(&mut self.clock.pause));
-        let wanted = if self.is_caught_up() { self.wanted_change(now) } else { None };
+        // A member has read a handover first. That must not begin the wait for an eviction again.
+        if self.is_behind()
+            && self.pending.as_ref().is_some_and(|it| it.0.reason.evicts_only_the_living())
+        {
+            return None;
+        }
+        let wanted =
+            if self.is_caught_up() && !self.is_behind() { self.wanted_change(now) } else { None };
         let bootstrap = wanted.as_ref().filter(|change| change.reason == Reason::Bootstrap);
         self.gathering.take_if(|_| bootstrap.is_none() || self.pending.is_none());
         let since = bootstrap.map_or(now, |change| {
@@ -340,6 +348,14 @@ impl Coordinator {
         let delay = self.pending.as_ref().map(|(change, _)| change.delay);
         let usual = POLL_INTERVAL / if self.detector.noise.is_anyone_silent() { 4 } else { 1 };
         delay.map_or(usual, |delay| delay.min(usual))
+    }
+
+    /// Only a member can show that, since others may follow another log.
+    fn is_behind(&self) -> bool {
+        let is_member = |it| self.members.as_ref().is_some_and(|view| view.members.contains(it));
+        self.heartbeats
+            .present()
+            .any(|it| it.condition.view > self.log.view_number() && is_member(&it.member))
     }
 
     fn is_caught_up(&self) -> bool {

@@ -3,6 +3,7 @@
 //! Every step waits for every owner. So the rule is: **hand over if the latest owner is clearly later than the
 //! latest of the best choice would be.** That choice leaves machines out, from the latest on, for as long as
 //! each partition keeps a holder and the others can carry the load. A machine that has stopped is simply very late.
+//! The handover waits until the lateness [has cost as much as it would](super::debts).
 //!
 //! Machines that are not late are left out too, since any owner may be the next to turn slow. For that the others
 //! must be able to carry twice the recent peak. The owners widen when [the load needs that](super::demand), and every
@@ -15,6 +16,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::choice::{Choice, FACTOR, MARGIN, holders, is_clearly_later, is_ready, largest_share};
+use super::debts::Debts;
 use super::demand::Demand;
 use super::detector::median;
 use super::echoes::{Echoes, Lateness};
@@ -27,6 +29,7 @@ use crate::{ControlLog, ControlRecord, Handover, Member};
 #[derive(Debug, Default)]
 pub(super) struct Owners {
     echoes: Echoes,
+    debts: Debts,
     /// When some member was last clearly later than the usual one, or the view changed.
     troubled: Duration,
     pub(super) demand: Demand,
@@ -119,7 +122,7 @@ impl Owners {
         for (lateness, slowdown) in lateness.iter_mut().zip(&slowdowns) {
             let measured = if has_teams { *lateness } else { Lateness::new(usual, usual) };
             let own = slowdown.map_or(0.0, |it| 2.0 * it * (FACTOR * usual + MARGIN));
-            *lateness = Lateness::new(measured.own.max(own), measured.machine);
+            *lateness = Lateness { own: measured.own.max(own), ..measured };
         }
         let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
         if is_anyone_late {
@@ -145,9 +148,16 @@ impl Owners {
                 let is_due = !health.is_at_home() && is_everyone_there;
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
-            None if health.is_at_home() && !is_anyone_late => return None,
-            None => Choice::new(health, home, newest, &lateness, &slowdowns)
-                .improvement(&self.demand, usual)?,
+            None if health.is_at_home() && !is_anyone_late => {
+                self.debts.charge(now, health.members, &lateness, [FACTOR * usual + MARGIN, usual]);
+                return None;
+            }
+            None => Choice::new(health, home, newest, &lateness, &slowdowns).improvement(
+                now,
+                &mut self.debts,
+                &self.demand,
+                usual,
+            )?,
         };
         if reason == Reason::Recovery && self.laggards.has_one_just_recovered() {
             return None;

@@ -263,6 +263,71 @@ fn trouble_with_the_store_or_the_time_makes_every_member_an_owner() {
 }
 
 #[test]
+fn a_member_that_holds_up_checkpoints_is_evicted_although_handovers_come_every_second() {
+    let faults: [(fn(&mut Rig, usize), _); 2] = [
+        (|rig, worker| rig.separate(&[Node::Worker(worker)], &[Node::Store]), 7),
+        (
+            |rig, worker| {
+                rig.workers.iter_mut().for_each(|it| it.has_saved = Some(true));
+                (rig.workers[worker].has_saved, rig.workers[worker].small_tests_hang) =
+                    (Some(false), true);
+            },
+            18,
+        ),
+    ];
+    for (fault, seconds) in faults {
+        let mut rig = rig();
+        rig.read_delay = Duration::from_millis(120);
+        let (team, victim) = (team_of(&rig, 0), 4);
+        delay(&mut rig, victim, 6);
+        assert_eq!(rig.run(1000), 1);
+        fault(&mut rig, 2 * victim);
+        let mut views = 0;
+        for best in team.iter().cycle().take(seconds) {
+            team.iter().for_each(|it| delay(&mut rig, *it, if it == best { 0 } else { 15 }));
+            views += rig.run(1000);
+        }
+        assert!(2 * views as usize > seconds, "only {views} views");
+        assert_eq!(rig.home().members.len(), 23, "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_short_spell_of_mild_noise_is_not_worth_a_handover() {
+    let mut rig = rig();
+    // Round trips then take 3 ms, and 9 ms to the noisy machine.
+    (0..12).for_each(|machine| delay(&mut rig, machine, 1));
+    assert_eq!(rig.run(2000), 0);
+    for machine in 0..6 {
+        delay(&mut rig, machine, 7);
+        assert_eq!(rig.run(700), 0);
+        delay(&mut rig, machine, 1);
+        assert_eq!(rig.run(1500), 0);
+    }
+    delay(&mut rig, 0, 7);
+    assert_eq!(rig.run(2000), 1);
+}
+
+#[test]
+fn after_an_eviction_the_teams_stay_and_their_owners_keep_equal_loads() {
+    for machines in [9, 12] {
+        let mut rig = Rig::running_in_zones(2 * machines, 2, Some(3));
+        rig.workers.iter_mut().for_each(|worker| worker.keeps_standbys = true);
+        rig.announce_checkpoint();
+        let mut rig = rig.quiet();
+        let dead = (0..machines).find(|it| !team_of(&rig, 4).contains(it)).unwrap();
+        [2 * dead, 2 * dead + 1].into_iter().for_each(|worker| rig.kill(worker));
+        // The coordinators see that the shares are uneven.
+        assert_eq!(rig.run(3000), 1);
+        delay(&mut rig, 4, 4);
+        assert_eq!((rig.run(1000), rig.run(40_000), owning(&rig).len()), (1, 0, machines / 3));
+        let shares =
+            BTreeSet::from_iter(rig.members().into_iter().map(|it| rig.owned(rig.view(), it)));
+        assert!(shares.last().unwrap() - shares.first().unwrap() <= 6, "{shares:?}");
+    }
+}
+
+#[test]
 fn a_move_goes_on_through_handovers() {
     let mut rig = rig();
     let team = team_of(&rig, 0);

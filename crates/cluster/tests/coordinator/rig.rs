@@ -86,6 +86,10 @@ pub(crate) struct Rig {
     pub(crate) has_slow_names: bool,
     /// The log answers probes and reads, but takes no record from anyone.
     pub(crate) is_log_read_only: bool,
+    /// Coordinators read each view and handover this late, and so after the workers.
+    pub(crate) read_delay: Duration,
+    /// When the newest of those was appended, and its offset.
+    last_change: (Duration, usize),
     /// Each with the number of records that it has read.
     coordinators: Vec<(Coordinator, usize)>,
     settings: Settings,
@@ -136,6 +140,8 @@ impl Rig {
             frozen: Vec::new(),
             cuts: Vec::new(),
             is_log_read_only: false,
+            read_delay: Duration::ZERO,
+            last_change: (Duration::ZERO, 0),
             coordinators: (0..2).map(coordinator).collect(),
             settings,
             records: Vec::new(),
@@ -528,10 +534,16 @@ impl Rig {
             return;
         }
         let (coordinator, read) = &mut self.coordinators[index];
-        for (offset, record) in self.records.iter().enumerate().skip(*read) {
+        let (changed, offset) = self.last_change;
+        let end = if self.now < changed + self.read_delay {
+            offset.max(*read)
+        } else {
+            self.records.len()
+        };
+        for (offset, record) in self.records[..end].iter().enumerate().skip(*read) {
             coordinator.record(self.now, offset as u64, record);
         }
-        *read = self.records.len();
+        *read = end;
         if let Some(proposal) = coordinator.poll(self.now) {
             println!("{:?} {me:?}: {proposal} {:?}", self.now, proposal.evidence);
             self.evidence.extend(proposal.evidence);
@@ -544,6 +556,9 @@ impl Rig {
             return;
         }
         let counts = self.log.accept(self.records.len() as u64, &record);
+        if counts && matches!(record, ControlRecord::View(_) | ControlRecord::Handover(_)) {
+            self.last_change = (self.now, self.records.len());
+        }
         self.records.push(record.clone());
         match record {
             ControlRecord::View(_) if counts => (self.view_began, self.intent) = (self.now, None),

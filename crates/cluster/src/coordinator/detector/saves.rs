@@ -52,7 +52,8 @@ impl Saves {
         testers: &Testers,
     ) -> Vec<Finding<'a>> {
         let heard = health.members.iter().filter_map(|it| health.lately(it));
-        let in_view = heard.filter(|it| it.heartbeat.condition.view == health.number);
+        // A checkpoint outlasts handovers, which members learn of one by one.
+        let in_view = heard.filter(|it| it.heartbeat.condition.view >= health.home_number);
         let parts =
             Vec::from_iter(in_view.filter_map(|it| Some((it.heartbeat.condition.checkpoint?, it))));
         let saved = Vec::from_iter(parts.iter().filter(|it| it.0.is_saved).map(|it| it.1));
@@ -72,7 +73,10 @@ impl Saves {
             let (worker, entry) = (member.incarnation, health.lately(member));
             // An engine in a long step has not heard that its part was saved.
             let part = entry.map_or(Some(CheckpointPart { is_saved: false, ..best }), |it| {
-                it.heartbeat.condition.checkpoint.filter(|_| it.is_responsive_in(health.number))
+                let condition = it.heartbeat.condition;
+                condition
+                    .checkpoint
+                    .filter(|_| it.is_responsive_in(condition.view.max(health.home_number)))
             });
             let Some(part) = part.filter(|it| !it.is_saved && it.epoch == best.epoch) else {
                 continue;

@@ -1,0 +1,47 @@
+//! Counts for how long, and by how much, each member has been too late.
+//!
+//! A handover delays many calls, and most spells of noise end within a second. So a late owner stays until it has cost
+//! about what a handover would. One that has stopped runs up that debt within a few steps.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::echoes::Lateness;
+use crate::Member;
+use crate::tuning::TUNING;
+
+/// A handover is worth so many seconds of being twice too late, and so many usual round trips more.
+const SECONDS: f32 = 0.05;
+const ROUND_TRIPS: f32 = 100.0;
+
+#[derive(Debug, Default)]
+pub(super) struct Debts {
+    /// By incarnation, in handovers.
+    debts: BTreeMap<u64, f32>,
+    updated: Duration,
+}
+
+impl Debts {
+    /// A member is too late if its round trips exceed `limit`. Those that stand by are charged too, since a new home view
+    /// makes them owners.
+    pub(super) fn charge(
+        &mut self,
+        now: Duration,
+        members: &[Member],
+        lateness: &[Lateness],
+        [limit, usual]: [f32; 2],
+    ) {
+        let elapsed = now - std::mem::replace(&mut self.updated, now);
+        let weight =
+            elapsed.min(TUNING.detection.stall).as_secs_f32() / (SECONDS + ROUND_TRIPS * usual);
+        let debts = members.iter().zip(lateness).map(|(member, lateness)| {
+            let debt = self.debts.get(&member.incarnation).copied().unwrap_or(0.0);
+            (member.incarnation, (debt + weight * (lateness.last / limit - 1.0)).clamp(0.0, 2.0))
+        });
+        self.debts = debts.collect();
+    }
+
+    pub(super) fn is_due(&self, member: &Member) -> bool {
+        self.debts.get(&member.incarnation) >= Some(&1.0)
+    }
+}
