@@ -102,6 +102,11 @@ pub struct Pace {
     /// It left calls waiting or shed some, or a gateway's backlog keeps growing.
     #[serde(rename = "_3", skip_serializing_if = "is_default")]
     pub is_backlogged: bool,
+    /// Those that it began, and the time that the runs of functions took.
+    #[serde(rename = "_4")]
+    pub calls: u32,
+    #[serde(rename = "_5")]
+    pub run_micros: u32,
 }
 
 impl Pace {

@@ -85,7 +85,7 @@ impl<'a> Choice<'a> {
         usual: f32,
     ) -> Option<(Vec<WorkerIndex>, Reason)> {
         let (best, share) = (self.best(demand, usual), largest_share(&self.present));
-        if demand.is_too_much(share) && WORTHWHILE * largest_share(&best) < share {
+        if demand.is_too_much() && WORTHWHILE * largest_share(&best) < share {
             return Some((best, Reason::Load));
         }
         let of = |owner: &WorkerIndex| self.lateness[usize::from(*owner)].worst();
@@ -102,6 +102,14 @@ impl<'a> Choice<'a> {
         };
         if late.is_empty() && !self.has_teams && best.iter().any(returns) {
             return Some((best, Reason::Recovery));
+        }
+        let count = |owners: &[WorkerIndex]| BTreeSet::from_iter(owners).len();
+        if self.has_teams
+            && demand.is_relaxed()
+            && 3 * count(&best) <= 2 * count(&self.present)
+            && count(&self.present) < self.members.len()
+        {
+            return Some((best, Reason::Ebb));
         }
         let names = late.iter().map(|it| {
             let name = &self.members[usize::from(**it)].name;
@@ -131,12 +139,14 @@ impl<'a> Choice<'a> {
         for (lateness, group) in groups {
             let mut without = is_in.clone();
             group.iter().for_each(|at| without[*at] = false);
-            let times = if is_clearly_later(lateness, usual) { 1.0 } else { 2.0 };
+            let is_late = is_clearly_later(lateness, usual);
             // However busy the others get, they do a laggard's work sooner than it would.
             let bearable = self.slowdowns[group[0]].filter(|_| group.len() == 1).unwrap_or(0.0);
             let fits = |owners: &Vec<_>| {
                 let share = largest_share(owners);
-                demand.fits(times, share) || share <= bearable * equal_share
+                (is_late && demand.can_carry(share))
+                    || demand.has_headroom(share)
+                    || share <= bearable * equal_share
             };
             if let Some(owners) = self.deal(&without).filter(fits) {
                 (is_in, best) = (without, owners);

@@ -1,14 +1,15 @@
 //! Estimates how many owners the load needs.
 //!
-//! The engines' busy time says how large the load is, but not how much of it the owners can take. Their network or
-//! their hubs may give out while the engines are idle for two thirds of the time. So the limit is learned: it is how
-//! busy the owners were when they were last *strained*, whatever the cause. That is when several epochs in a row
+//! The engines' busy time does not say. The owners' network or hubs may give out while the engines are idle for two
+//! thirds of the time. And much of that time goes to the steps themselves, so it grows with the number of owners.
+//!
+//! So the limit is learned: it is the rate of calls for each owner when they were last *strained*, whatever the cause.
+//! That is when several epochs in a row
 //!
 //! - leave calls waiting, or shed them; or
-//! - take much longer than their steps' round trips explain, with a good part of that time spent on calls.
+//! - take much longer than their steps' round trips explain, with a good part of that time spent on work.
 //!
-//! A late owner makes epochs long too, but its round trips explain that. And the backlog of a pause does not count
-//! for as long again as the pause lasted.
+//! A late owner makes epochs long too, but its round trips explain that. And the backlog of a pause does not count.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,19 +21,20 @@ use crate::{Cut, Pace, overload};
 const EPOCHS: usize = 5;
 /// Owners that are less busy than this wait for something that more owners would not hasten, such as the log or one
 /// hot key. Long epochs alone are weaker evidence, and need twice as much.
-const LEAST_LIMIT: f32 = 0.125;
-/// While calls pile up, the load is taken to be this many times what gets done.
-const UNSEEN: f32 = 1.5;
-/// A limit is forgotten once the peak is below this part of the load that showed it, since other calls have other limits.
+const LEAST_BUSY: f32 = 0.125;
+/// A limit is forgotten soon after the rate has fallen below this part of the one that showed it, since other calls
+/// have other limits.
 const EBB: f32 = 0.7;
-/// The peak falls with this time constant. It can be short, since the owners widen quickly.
-const PEAK_MEMORY: Duration = Duration::from_secs(3);
+/// Busy time counts as load up to this many times what the calls' own runs take.
+const OVERHEAD: f32 = 3.0;
 
 #[derive(Debug)]
 struct Strain {
     at: Duration,
-    /// The work of all owners together, and that of the largest.
-    busy: f32,
+    /// When the rate was last about as high.
+    confirmed: Duration,
+    /// The calls a second, and the largest owner's part of them.
+    rate: f32,
     limit: f32,
 }
 
@@ -44,23 +46,29 @@ pub(super) struct Demand {
     last_pace: Pace,
     /// Until then the owners may be catching up.
     excused_until: Duration,
-    /// The work of all owners together, in workers: now, and the most lately.
+    /// The work of all owners together, in workers.
     busy: f32,
-    peak: f32,
+    /// Moving averages of the calls a second, and of the workers that their runs would keep busy.
+    rate: f32,
+    running: f32,
     /// The largest owner's part of the partitions.
     share: f32,
     strain: Option<Strain>,
     is_strained: bool,
-    updated: Duration,
 }
 
 impl Demand {
     pub(super) fn cut(&mut self, now: Duration, cut: &Cut) {
         let gap = now - std::mem::replace(&mut self.last_cut, now);
         self.busy = cut.busy_permille as f32 / 1000.0;
+        let (memory, seconds) = (TUNING.detection.standstill.as_secs_f32(), gap.as_secs_f32());
+        self.rate = (memory * self.rate + cut.pace.calls as f32) / (memory + seconds);
+        self.running =
+            (memory * self.running + cut.pace.run_micros as f32 / 1e6) / (memory + seconds);
+
         let before = std::mem::replace(&mut self.last_pace, cut.pace);
-        if before.work_micros > 0 && gap > TUNING.detection.stall + 3 * before.took() {
-            self.excused_until = now + gap.min(TUNING.detection.standstill);
+        if before.calls > 0 && gap > TUNING.detection.stall + 3 * before.took() {
+            self.excused_until = self.excused_until.max(now + gap.min(TUNING.detection.standstill));
         } else if now >= self.excused_until {
             self.recent.push_back((gap, cut.pace));
             self.recent.drain(..self.recent.len().saturating_sub(EPOCHS));
@@ -73,62 +81,77 @@ impl Demand {
             self.note_strain(now);
         }
         self.recent.clear();
+        self.excused_until = now + TUNING.detection.standstill;
     }
 
     /// Takes the largest share of the partitions that an owner has, and the latest owner's round trip in seconds.
     pub(super) fn examine(&mut self, now: Duration, share: f32, round_trip: f32) {
-        let elapsed = now - std::mem::replace(&mut self.updated, now);
-        self.peak = self.busy.max(self.peak * PEAK_MEMORY.div_duration_f32(PEAK_MEMORY + elapsed));
-        self.strain
-            .take_if(|it| self.peak < EBB * it.busy || now - it.at > TUNING.detection.memory);
         self.share = share;
-
+        self.strain.take_if(|it| {
+            if self.rate >= EBB * it.rate {
+                it.confirmed = now;
+            }
+            now - it.confirmed > TUNING.detection.overdue || now - it.at > TUNING.detection.memory
+        });
         let is_long = |(_, it): &(_, Pace)| {
             let crossings = Duration::from_secs_f32(2.0 * f32::from(it.steps) * round_trip);
             it.took() > overload::Tuning::DEFAULT.min_work + crossings
         };
-        let largest = if self.recent.len() == EPOCHS { self.recent_busy() * share } else { 0.0 };
-        self.is_strained = (largest >= LEAST_LIMIT && self.piles_up())
-            || (largest >= 2.0 * LEAST_LIMIT && self.recent.iter().all(is_long));
+        let busy = share * self.recent_rate(|it| it.work_micros) / 1e6;
+        self.is_strained = self.recent.len() == EPOCHS
+            && ((busy >= LEAST_BUSY && self.recent.iter().all(|(_, it)| it.is_backlogged))
+                || (busy >= 2.0 * LEAST_BUSY && self.recent.iter().all(is_long)));
         if self.is_strained {
             self.note_strain(now);
         }
     }
 
     fn note_strain(&mut self, now: Duration) {
-        let busy = self.recent_busy();
-        let limit = self.limit().min(busy * self.share).max(LEAST_LIMIT);
-        self.strain = Some(Strain { at: now, busy, limit });
-        self.peak = self.peak.max(if self.piles_up() { UNSEEN * busy } else { busy });
+        let rate = self.recent_rate(|it| it.calls);
+        self.strain = Some(Strain { at: now, confirmed: now, rate, limit: rate * self.share });
     }
 
-    fn recent_busy(&self) -> f32 {
+    /// How much of this the recent epochs had for each second.
+    fn recent_rate(&self, of: fn(&Pace) -> u32) -> f32 {
         let span = self.recent.iter().map(|(gap, it)| it.took().max(*gap)).sum::<Duration>();
-        let work = self.recent.iter().map(|(_, it)| it.work_micros as f32 / 1e6).sum::<f32>();
-        work / span.as_secs_f32().max(f32::EPSILON)
+        self.recent.iter().map(|(_, it)| of(it) as f32).sum::<f32>()
+            / span.as_secs_f32().max(f32::EPSILON)
     }
 
-    fn piles_up(&self) -> bool {
-        self.recent.iter().all(|(_, it)| it.is_backlogged)
+    /// The workers that the calls would keep busy if the owners were few.
+    fn load(&self) -> f32 {
+        let last = self
+            .recent
+            .back()
+            .map(|(gap, it)| it.run_micros as f32 / it.took().max(*gap).as_micros().max(1) as f32);
+        self.busy.min(OVERHEAD * self.running.max(last.unwrap_or(0.0)))
     }
 
-    /// Whether the load has lately been more than one worker could do.
+    /// Whether the load is more than one worker could do.
     pub(super) fn is_heavy(&self) -> bool {
-        self.peak > 1.0
+        self.load() > 1.0
     }
 
-    /// Whether the owners have too much to do, if the largest has this share.
-    pub(super) fn is_too_much(&self, share: f32) -> bool {
-        self.is_strained || self.busy * share > TUNING.placement.busy as f32
+    /// Whether the owners have too much to do.
+    pub(super) fn is_too_much(&self) -> bool {
+        self.is_strained || !self.can_carry(self.share)
     }
 
-    /// Whether owners of which the largest has this share could carry so many times the recent peak.
-    pub(super) fn fits(&self, times: f32, share: f32) -> bool {
+    /// Whether the owners have run for a while, and no strain is remembered.
+    pub(super) fn is_relaxed(&self) -> bool {
+        self.strain.is_none() && self.recent.len() == EPOCHS
+    }
+
+    /// Whether the engines could do the work if the largest owner had this share. That is reason enough to leave a
+    /// late machine out, since it would slow all the others.
+    pub(super) fn can_carry(&self, share: f32) -> bool {
+        self.load() * share <= TUNING.placement.busy as f32
+    }
+
+    /// Whether they would then have room for twice the load, in every respect.
+    pub(super) fn has_headroom(&self, share: f32) -> bool {
         // At the limit itself, rounding must not decide.
-        times * self.peak * share <= 1.01 * self.limit()
-    }
-
-    fn limit(&self) -> f32 {
-        self.strain.as_ref().map_or(TUNING.placement.busy as f32, |it| it.limit)
+        let fits = |it: &Strain| 2.0 * self.rate.max(it.rate) * share <= 1.01 * it.limit;
+        self.can_carry(2.0 * share) && self.strain.as_ref().is_none_or(fits)
     }
 }

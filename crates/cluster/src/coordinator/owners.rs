@@ -6,7 +6,7 @@
 //! The handover waits until the lateness [has cost as much as it would](super::debts).
 //!
 //! Machines that are not late are left out too, since any owner may be the next to turn slow. For that the others
-//! must be able to carry twice the recent peak. The owners widen when [the load needs that](super::demand), and every
+//! must be able to carry twice the load. The owners widen when [the load needs that](super::demand), and every
 //! member owns its share again once nobody has been late for a while.
 //!
 //! Without teams, any two machines hold all copies of some partition. Only [laggards](super::laggards) are left out

@@ -27,6 +27,8 @@ pub enum Reason {
     Recovery,
     /// The owners have too much to do.
     Load,
+    /// Fewer would do, and their steps are quicker.
+    Ebb,
     /// Every member should own what it stores, for this reason.
     Home(&'static str),
 }
@@ -66,6 +68,7 @@ impl fmt::Display for Reason {
             }
             Self::Recovery => f.write_str("some workers have recovered, and others are still slow"),
             Self::Load => f.write_str("the load needs more owners"),
+            Self::Ebb => f.write_str("fewer owners can carry the load"),
             Self::Home(why) => write!(f, "every member owns its share again, since {why}"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
             Self::Imbalance(Imbalance::Counts) => {

@@ -76,6 +76,8 @@ impl Usage {
             work_micros: micros(self.total_work),
             steps: steps.try_into().unwrap_or(u8::MAX),
             is_backlogged: self.queued + self.refused > 0 || self.is_overloaded,
+            calls: self.started.try_into().unwrap_or(u32::MAX),
+            run_micros: micros(self.costs.values().map(|it| it.time).sum()),
         }
     }
 

@@ -164,7 +164,14 @@ fn narrow_under(busy: f32, is_backlogged: bool) -> Rig {
     delay(&mut rig, 4, 4);
     assert_eq!((rig.run(2000), owning(&rig).len()), (1, 4));
     let work_micros = (8.0 * busy * 100_000.0) as u32;
-    rig.pace = Pace { took_micros: 100_000, work_micros, steps: 4, is_backlogged };
+    rig.pace = Pace {
+        took_micros: 100_000,
+        work_micros,
+        steps: 4,
+        is_backlogged,
+        calls: 75_000,
+        run_micros: 0,
+    };
     rig.busy_workers = 8.0 * busy;
     rig
 }
@@ -182,27 +189,30 @@ fn epochs_that_grow_with_the_load_widen_the_owners_to_the_prompt_machines_for_go
         assert_eq!(rig.run(1000), 1);
         assert!(owning(&rig).len() >= 8 && !owning(&rig).contains(&late), "{:?}", owning(&rig));
     }
-    // Once the load has fallen, the next handover narrows them.
-    rig.busy_workers = 1.4;
-    assert_eq!(rig.run(3000), 0);
-    let late = team_of(&rig, 6).into_iter().find(|it| owning(&rig).contains(it)).unwrap();
-    delay(&mut rig, late, 4);
-    assert_eq!((rig.run(1000), owning(&rig).len()), (1, 4));
+}
+
+/// Many owners are about as busy each as a few, since their steps cost more.
+#[test]
+fn the_owners_narrow_within_three_seconds_of_the_loads_fall_however_busy_their_steps_keep_them() {
+    let mut rig = narrow_under(0.34, true);
+    assert_eq!((rig.run(600), owning(&rig).len()), (1, 8));
+    rig.pace = Pace { took_micros: 20_000, is_backlogged: false, ..rig.pace };
+    (rig.busy_workers, rig.running_workers) = (4.0, Some(0.5));
+    assert_eq!(rig.run(20_000), 0);
+    rig.pace.calls = 25_000;
+    assert_eq!((rig.run(3000), owning(&rig).len(), rig.run(20_000)), (1, 4, 0));
 }
 
 #[test]
-fn calls_that_pile_up_widen_the_owners_even_to_late_machines() {
-    for (is_backlogged, views) in [(false, 0), (true, 1)] {
-        let mut rig = narrow_under(0.34, is_backlogged);
-        let team = team_of(&rig, 4);
-        let standing_by = Vec::from_iter(team.into_iter().filter(|it| !owning(&rig).contains(it)));
-        let pace = std::mem::take(&mut rig.pace);
-        standing_by.iter().for_each(|it| delay(&mut rig, *it, 4));
-        assert_eq!(rig.run(2000), 0);
-        rig.pace = pace;
-        assert_eq!(rig.run(600), views);
-        assert_eq!(standing_by.iter().any(|it| owning(&rig).contains(it)), is_backlogged);
-    }
+fn not_even_calls_that_pile_up_widen_the_owners_to_late_machines() {
+    let mut rig = narrow_under(0.34, true);
+    let pace = std::mem::take(&mut rig.pace);
+    let late = Vec::from_iter(team_of(&rig, 4).into_iter().filter(|it| !owning(&rig).contains(it)));
+    late.iter().for_each(|it| delay(&mut rig, *it, 4));
+    assert_eq!(rig.run(2000), 0);
+    rig.pace = pace;
+    rig.run(5000);
+    assert!(late.iter().all(|it| !owning(&rig).contains(it)), "{:?}", owning(&rig));
 }
 
 #[test]

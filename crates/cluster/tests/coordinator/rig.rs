@@ -116,6 +116,8 @@ pub(crate) struct Rig {
     pub(crate) held_bytes: u64,
     /// What the cuts say of the work of all owners together.
     pub(crate) busy_workers: f32,
+    /// The part of that which functions take, if it is not all.
+    pub(crate) running_workers: Option<f32>,
     pub(crate) pace: Pace,
     /// That of all evictions.
     pub(crate) evidence: Vec<String>,
@@ -160,6 +162,7 @@ impl Rig {
             work: None,
             held_bytes: 0,
             busy_workers: 0.0,
+            running_workers: None,
             pace: Pace::default(),
             evidence: Vec::new(),
         }
@@ -520,7 +523,10 @@ impl Rig {
                 application: view.version(),
                 max_epochs: 1,
                 busy_permille: (self.busy_workers * 1000.0) as u32,
-                pace: self.pace,
+                pace: Pace {
+                    run_micros: (self.running_workers.unwrap_or(self.busy_workers) * 1e5) as u32,
+                    ..self.pace
+                },
                 checkpoint,
                 metadata: metadata.unwrap_or_default(),
                 ..Cut::default()
