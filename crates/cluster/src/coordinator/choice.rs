@@ -105,7 +105,7 @@ impl<'a> Choice<'a> {
         }
         let count = |owners: &[WorkerIndex]| BTreeSet::from_iter(owners).len();
         if self.has_teams
-            && demand.is_relaxed()
+            && demand.is_relaxed(now)
             && 3 * count(&best) <= 2 * count(&self.present)
             && count(&self.present) < self.members.len()
         {

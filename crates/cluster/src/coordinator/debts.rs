@@ -1,7 +1,7 @@
 //! Counts for how long, and by how much, each member has been too late.
 //!
 //! A handover delays many calls, and most spells of noise end within a second. So a late owner stays until it has cost
-//! about what a handover would. One that has stopped runs up that debt within a few steps.
+//! about what a handover would. One that has been silent for as long as a handover takes owes that at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,6 +36,7 @@ impl Debts {
             elapsed.min(TUNING.detection.stall).as_secs_f32() / (SECONDS + ROUND_TRIPS * usual);
         let debts = members.iter().zip(lateness).map(|(member, lateness)| {
             let debt = self.debts.get(&member.incarnation).copied().unwrap_or(0.0);
+            let debt = if lateness.has_stopped(usual) { 2.0 } else { debt };
             (member.incarnation, (debt + weight * (lateness.last / limit - 1.0)).clamp(0.0, 2.0))
         });
         self.debts = debts.collect();

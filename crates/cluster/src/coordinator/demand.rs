@@ -44,6 +44,7 @@ pub(super) struct Demand {
     recent: VecDeque<(Duration, Pace)>,
     last_cut: Duration,
     last_pace: Pace,
+    owners_changed: Duration,
     /// Until then the owners may be catching up.
     excused_until: Duration,
     /// The work of all owners together, in workers.
@@ -51,6 +52,8 @@ pub(super) struct Demand {
     /// Moving averages of the calls a second, and of the workers that their runs would keep busy.
     rate: f32,
     running: f32,
+    /// The same for the last epoch alone.
+    last_running: f32,
     /// The largest owner's part of the partitions.
     share: f32,
     strain: Option<Strain>,
@@ -65,6 +68,8 @@ impl Demand {
         self.rate = (memory * self.rate + cut.pace.calls as f32) / (memory + seconds);
         self.running =
             (memory * self.running + cut.pace.run_micros as f32 / 1e6) / (memory + seconds);
+        self.last_running =
+            cut.pace.run_micros as f32 / cut.pace.took().max(gap).as_micros().max(1) as f32;
 
         let before = std::mem::replace(&mut self.last_pace, cut.pace);
         if before.calls > 0 && gap > TUNING.detection.stall + 3 * before.took() {
@@ -81,7 +86,7 @@ impl Demand {
             self.note_strain(now);
         }
         self.recent.clear();
-        self.excused_until = now + TUNING.detection.standstill;
+        (self.owners_changed, self.excused_until) = (now, now + TUNING.detection.standstill);
     }
 
     /// Takes the largest share of the partitions that an owner has, and the latest owner's round trip in seconds.
@@ -120,11 +125,7 @@ impl Demand {
 
     /// The workers that the calls would keep busy if the owners were few.
     fn load(&self) -> f32 {
-        let last = self
-            .recent
-            .back()
-            .map(|(gap, it)| it.run_micros as f32 / it.took().max(*gap).as_micros().max(1) as f32);
-        self.busy.min(OVERHEAD * self.running.max(last.unwrap_or(0.0)))
+        self.busy.min(OVERHEAD * self.running.max(self.last_running))
     }
 
     /// Whether the load is more than one worker could do.
@@ -138,8 +139,8 @@ impl Demand {
     }
 
     /// Whether the owners have run for a while, and no strain is remembered.
-    pub(super) fn is_relaxed(&self) -> bool {
-        self.strain.is_none() && self.recent.len() == EPOCHS
+    pub(super) fn is_relaxed(&self, now: Duration) -> bool {
+        self.strain.is_none() && now - self.owners_changed >= TUNING.detection.overdue
     }
 
     /// Whether the engines could do the work if the largest owner had this share. That is reason enough to leave a

@@ -23,12 +23,19 @@ pub(super) struct Lateness {
     pub(super) machine: f32,
     /// The [worst](Self::worst) of the newest samples.
     pub(super) last: f32,
+    /// For how long most of its probers have had no answer.
+    pub(super) silence: f32,
 }
 
 impl Lateness {
     pub(super) fn new(own: f32, machine: f32) -> Self {
-        let averages = Self { own, machine, last: 0.0 };
+        let averages = Self { own, machine, last: 0.0, silence: 0.0 };
         Self { last: averages.worst(), ..averages }
+    }
+
+    /// Whether its silence has lasted about as long as a handover would. No average need show that first.
+    pub(super) fn has_stopped(&self, usual: f32) -> bool {
+        self.silence >= TUNING.detection.stall.as_secs_f32() + 6.0 * usual
     }
 
     /// A single worker's figure rests on few pings, so it counts for half.
@@ -74,12 +81,17 @@ impl Echoes {
             let together = median(by_prober.values().map(|(sum, count)| Some(sum / count)));
             for member in machine {
                 let own = median(round_trips(member).into_iter().map(|(_, time)| Some(time)));
-                let new = own.map(|own| Lateness::new(own, together.unwrap_or(own)));
+                let remote =
+                    health.reports_on(member).filter(|it| it.0.machine() != member.machine());
+                let silence =
+                    median(remote.map(|it| Some(it.1.silence))).unwrap_or_default().as_secs_f32();
+                let new = own
+                    .map(|own| Lateness { silence, ..Lateness::new(own, together.unwrap_or(own)) });
                 let old = before.get(&member.incarnation).copied();
                 let mixed = old.zip(new).map(|(old, new)| Lateness {
                     own: old.own + weight * (new.own - old.own),
                     machine: old.machine + weight * (new.machine - old.machine),
-                    last: new.last,
+                    ..new
                 });
                 self.lateness.extend(mixed.or(new).or(old).map(|it| (member.incarnation, it)));
             }

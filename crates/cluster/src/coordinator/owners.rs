@@ -122,6 +122,8 @@ impl Owners {
         for (lateness, slowdown) in lateness.iter_mut().zip(&slowdowns) {
             let measured = if has_teams { *lateness } else { Lateness::new(usual, usual) };
             let own = slowdown.map_or(0.0, |it| 2.0 * it * (FACTOR * usual + MARGIN));
+            let own =
+                if measured.has_stopped(usual) { own.max(2.0 * measured.silence) } else { own };
             *lateness = Lateness { own: measured.own.max(own), ..measured };
         }
         let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));

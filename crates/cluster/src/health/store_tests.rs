@@ -146,5 +146,6 @@ impl StoreTests {
 }
 
 fn checkpoint_of(condition: Condition) -> (ViewNumber, Option<Epoch>) {
-    (condition.view, condition.checkpoint.map(|it| it.epoch))
+    // A checkpoint outlasts handovers.
+    condition.checkpoint.map_or((condition.view, None), |it| (0, Some(it.epoch)))
 }

@@ -92,6 +92,15 @@ fn a_frozen_owner_is_left_out_within_60_ms_and_evicted_only_if_it_stays_away() {
 }
 
 #[test]
+fn with_round_trips_of_five_ms_a_frozen_owner_is_left_out_within_80() {
+    let mut rig = rig();
+    (0..12).for_each(|machine| delay(&mut rig, machine, 2));
+    assert_eq!(rig.run(2000), 0);
+    rig.frozen = vec![Node::Worker(0), Node::Worker(1)];
+    assert_eq!(rig.run(80), 1);
+}
+
+#[test]
 fn nobody_is_evicted_because_one_peer_is_late_to_notice_that_a_standby_has_woken() {
     for peer in 2..24 {
         let mut rig = rig();
@@ -279,10 +288,11 @@ fn a_member_that_holds_up_checkpoints_is_evicted_although_handovers_come_every_s
         (
             |rig, worker| {
                 rig.workers.iter_mut().for_each(|it| it.has_saved = Some(true));
+                rig.workers[worker].fails_large_tests = true;
                 (rig.workers[worker].has_saved, rig.workers[worker].small_tests_hang) =
                     (Some(false), true);
             },
-            18,
+            24,
         ),
     ];
     for (fault, seconds) in faults {
