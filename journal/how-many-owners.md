@@ -24,15 +24,24 @@ So neither the busy time nor an epoch's length tells load from noise by itself.
 | Widen whenever calls wait | Not enough. In that run they waited in the gateways, and hardly at the readers. And every pause leaves a backlog. |
 | **Learn the limit from strain** | Chosen. |
 
-Each cut says how long the epoch before took, how much the engines worked, and whether calls were left waiting or shed, or a gateway's backlog kept growing. The owners are strained after five such epochs, or after five that took 16 ms more than twice their steps' round trips.
-Their busy time then becomes the limit, and the old rule does the rest: it wants room for twice the peak on prompt machines, and for the peak itself before it takes late ones. So long epochs never bring a late machine in. Calls that pile up do, since the peak then counts 1.5 times.
+Each cut says how long the epoch before took, how many calls it began, how much the engines worked, and whether calls were left waiting or shed, or a gateway's backlog kept growing. The owners are strained after five such epochs, or after five that took 16 ms more than twice their steps' round trips.
+The rate of calls for each owner then becomes the limit, and the owners widen to have room for twice that. The limit holds while the rate does, for up to five minutes. Two seconds after the rate has fallen by a third, the owners narrow again.
 
-Three things guard against a mistake. A late owner's round trips explain its long epochs. A pause excuses its backlog for as long again. And owners that are under a quarter busy, or an eighth with a backlog, wait for something else.
+Three things guard against a mistake. A late owner's round trips explain its long epochs. A pause excuses its backlog for as long again, and a view for a second. And owners that are under a quarter busy, or an eighth with a backlog, wait for something else.
 
-We first let the limit return to 75% with a time constant of a minute. In a test, the owners then narrowed to four again after 30 s of the same load. A longer memory would let the sale's set-up, which saturates the cluster, keep the owners wide for the sale itself.
-So the limit holds for as long as its load does, up to five minutes. The peak's memory fell from 12 s to 3 for the same reason.
-That test also showed that a coordinator which read another's handover first never learned the limit, and later undid the widening. So each now learns it from that record too.
+## What went wrong
+
+The first version measured the limit in busy time, and ran on the VMs. It made the main job worse: 60 / 154 ms, against 35 / 63 on like hosts.
+
+- **Busy time is not load.** At 250,000 calls a second, 32 owners were busy for about 6 workers' time, and 80 owners for 17. Each is about a fifth busy with its steps, however many share the calls. So the sale's set-up widened the owners to ten machines, and they never narrowed. Epochs took 22 ms there, and 12 on four.
+  The limit is now a rate, and busy time counts only up to three times what the functions take.
+- **We had meant them to narrow with the next handover.** But ten machines meet three times as many late spells, and idle time, when a handover is free, went unused.
+- **Calls that piled up brought late machines in.** At 1,000,000 a second, one that was losing four cores joined twice, and took epochs from 80 ms to 240 and 400. With an equal share and half of its time, it adds nothing. Late machines now stay out unless the engines are 75% busy.
+  So a team with only one prompt machine does not widen, and then nor do the others, since its share is what binds.
+- **The backlog of two handovers looked like strain,** once.
+
+Two more faults showed in the coordinators' tests. A limit that faded within a minute let the owners narrow under the same load. And a coordinator that read another's handover first never learned the limit, and later undid the widening. Each now learns it from that record too.
 
 ## What it gains
 
-In the coordinators' tests, the figures of that run widen four machines to eight within 600 ms, and a late owner under the same load is replaced without widening.
+In the coordinators' tests, the figures of that first run widen four machines to eight within 600 ms. They narrow within 3 s of the load's fall, and a late owner under the same load is replaced without widening.

@@ -88,10 +88,10 @@ On the VMs, a handover's pause between cuts was 44 to 232 ms. The recovery took 
 
 1. [How many owners the load needs](how-many-owners.md) has its own entry.
 2. **Tests of the node under handovers.** All three faults that real processes showed had passed the simulator. The scrub has one, and Larkspur's `handovers.rs` has three.
-3. **A member that is cut off from the store** stayed for 22 s and more while handovers came every second, and no checkpoint completed. It is no longer made an heir, which has not been tried on real processes. The wait for its eviction still begins again whenever it enters or leaves the steps, and `detector/saves.rs` forgets a late part at each view number.
+3. **A member that is cut off from the store** is [now evicted through handovers](when-to-hand-over.md#evictions), in the coordinators' tests. That has not been tried on real processes.
 4. **The pause** now has [an entry of its own](handover-cost.md#what-stands-in-the-way).
 5. [Handovers have replaced the relief](no-relief.md).
-6. An eviction's view makes every member an owner. On the VMs, epochs then took 263 ms for 2 s. On exactly nine machines, an eviction also ends the teams. A team that has lost a machine has uneven shares for 20 s. The owners widen only once a cut shows their load, which can take a second.
+6. [An eviction's view](when-to-hand-over.md#evictions) still makes every member an owner for an epoch or two.
 7. A new copy still comes from the store, and not from a teammate. Each machine is pinged far more often than the choice needs.
 8. Two planted bugs were not found, in 550 and 250 seeds, and are left out: a keeper without memory drops the standbys that it must store, and a member follows a handover although it has saved writes ahead. Either those guards need tests, or they are not needed.
 9. In the simulator, `--handovers` still means upgrades, and these are `--owners`.
