@@ -83,6 +83,7 @@ impl<'a> Choice<'a> {
         debts: &mut Debts,
         demand: &Demand,
         usual: f32,
+        may_narrow: bool,
     ) -> Option<(Vec<WorkerIndex>, Reason)> {
         let (best, share) = (self.best(demand, usual), largest_share(&self.present));
         if demand.is_too_much() && WORTHWHILE * largest_share(&best) < share {
@@ -104,11 +105,7 @@ impl<'a> Choice<'a> {
             return Some((best, Reason::Recovery));
         }
         let count = |owners: &[WorkerIndex]| BTreeSet::from_iter(owners).len();
-        if self.has_teams
-            && demand.is_relaxed(now)
-            && 3 * count(&best) <= 2 * count(&self.present)
-            && count(&self.present) < self.members.len()
-        {
+        if may_narrow && !late.iter().any(is_due) && 3 * count(&best) <= 2 * count(&self.present) {
             return Some((best, Reason::Ebb));
         }
         let names = late.iter().map(|it| {

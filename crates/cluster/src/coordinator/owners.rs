@@ -37,6 +37,8 @@ pub(super) struct Owners {
     /// Since when every member has had to own its share, however late it is.
     bound_since: Option<Duration>,
     has_begun: bool,
+    /// The last handover left members out. Under load, a new home view should not undo that for long.
+    was_narrow: bool,
     /// Until then, its last proposal may be on its way, or the newest view has yet to earn its pause.
     quiet_until: Duration,
 }
@@ -130,6 +132,9 @@ impl Owners {
         if is_anyone_late {
             self.troubled = now;
         }
+        if log.is_handed_over() {
+            self.was_narrow = !health.is_at_home();
+        }
         let bond = why_home(health, log, is_upgrading);
         self.bound_since = bond.and(self.bound_since.or(Some(now)));
         let hears_most = 2 * health.heard.len() > health.members.len();
@@ -143,6 +148,12 @@ impl Owners {
             true => now - self.troubled >= TUNING.detection.calm,
             false => !is_anyone_late,
         };
+        self.was_narrow &= !is_calm;
+        let may_narrow = has_teams
+            && match health.is_at_home() {
+                true => self.was_narrow && self.demand.is_heavy(),
+                false => self.demand.is_relaxed(now),
+            };
         let (owners, reason) = match bond.or(is_calm.then_some("nobody is late any more")) {
             Some(why) => {
                 // A member that has stopped would stop every step.
@@ -150,7 +161,7 @@ impl Owners {
                 let is_due = !health.is_at_home() && is_everyone_there;
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
-            None if health.is_at_home() && !is_anyone_late => {
+            None if health.is_at_home() && !is_anyone_late && !may_narrow => {
                 self.debts.charge(now, health.members, &lateness, [FACTOR * usual + MARGIN, usual]);
                 return None;
             }
@@ -159,6 +170,7 @@ impl Owners {
                 &mut self.debts,
                 &self.demand,
                 usual,
+                may_narrow,
             )?,
         };
         if reason == Reason::Recovery && self.laggards.has_one_just_recovered() {

@@ -145,6 +145,21 @@ fn a_late_machine_is_left_out_again_right_behind_the_first_cut_after_an_eviction
 }
 
 #[test]
+fn under_load_the_owners_are_few_again_after_an_eviction_although_nobody_is_late() {
+    for (busy_workers, machines) in [(2.0, 4), (0.0, 11)] {
+        let mut rig = rig();
+        rig.busy_workers = busy_workers;
+        rig.frozen = vec![Node::Worker(0), Node::Worker(1)];
+        assert_eq!(rig.run(1000), 1);
+        while rig.home().number == 1 {
+            rig.run(10);
+        }
+        rig.run(550);
+        assert_eq!((owning(&rig).len(), rig.run(10_000)), (machines, 0));
+    }
+}
+
+#[test]
 fn the_owners_are_only_as_few_as_can_carry_the_load() {
     // Four machines could not carry twice this, so only the late one goes.
     for (busy_workers, machines) in [(2.0, 4), (7.0, 11), (14.0, 12)] {
@@ -283,7 +298,8 @@ fn trouble_with_the_store_or_the_time_makes_every_member_an_owner() {
 
 #[test]
 fn a_member_that_holds_up_checkpoints_is_evicted_although_handovers_come_every_second() {
-    let faults: [(fn(&mut Rig, usize), _); 2] = [
+    type Fault = fn(&mut Rig, usize);
+    let faults: [(Fault, _); 2] = [
         (|rig, worker| rig.separate(&[Node::Worker(worker)], &[Node::Store]), 7),
         (
             |rig, worker| {
