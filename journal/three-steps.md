@@ -104,6 +104,7 @@ Dividing lost, since each shard is synced by itself. So a lone log keeps its ope
 The p50 was 95, 102, 77 and 65 ms with routing, and 82, 67, 55 and 59 without. Each append is four records, with a preview and a read of the log for each. Nothing turns routing off in that case.
 
 **On ten or eleven virtual machines it gained nothing.** Switched within one run, the p50 without it was 1.6 ± 2.1% lower. The first step took 9.1 ms, of which the hand-out and the run took 3.8. Previews were 13,700 packets a second, and reads of shards 8,800.
+On four machines with noisy hosts, neither routing nor any of the three changes below showed beyond an error of 3.8%. So we have seen the third step pay only where a step's time is delay, and not CPU time.
 
 ## What did not make a step cheaper
 
@@ -128,7 +129,7 @@ A gateway that cannot reach a worker now asks one that it does reach to relay. I
 
 - The simulator's suite, with its slow tests, and 200 seeds of `--streams` with more machines than shards. The engine passed 800 random applications without openings, against the serial oracle and a replay.
 - All eleven planted bugs in openings, hand-outs and extra readers were found.
-- On real processes: chaos, the sale through crashes of everything, moves, purges, timers, TPC-C with a killed worker, and the folders of earlier releases. Those have at most eight workers, so extra readers have met faults mostly in the simulator.
+- On real processes: chaos, the sale through crashes of everything, moves, purges, timers, TPC-C with a killed worker, and the folders of earlier releases. Those have at most eight workers. Extra readers passed one run of `chaos --replicated --workers 12`, of 40 s.
 - One build with extra readers failed seed 484 of `--additions`. A clock jumped 23 ms after the operator's confirmation, in a view of one worker. That is [W134](bugs/W134.md), which any change of timing can bring to any seed.
 
 ## What remains
