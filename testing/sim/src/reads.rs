@@ -116,6 +116,7 @@ impl World {
 
     /// Takes the reply to a read, as soon as any gateway could release it.
     pub(crate) fn read_replied(&self, Reply { ticket, answer }: Reply<'_>) -> Result<(), String> {
+        let (answer, _) = answer.without_sources().map_err(|error| error.to_string())?;
         let checker = &mut *self.checker.borrow_mut();
         let read = &mut checker.reads[(ticket - FIRST_TICKET) as usize];
         match answer {
