@@ -74,8 +74,8 @@ The first build met the other targets, except for memory, so we did not profile 
 ## How it is checked
 
 The simulator's `--watches` checks every value against the serial run, and also each value that a gateway takes for current, at the newest epoch that it has noted. The last values alone would hide a missed change behind any later one.
-The first 324 seeds passed, with 360,000 such checks.
-Its applications never look at their callers, so a model in `cluster::shared_reads::tests` covers those. A test on real processes records 72 watches while workers, gateways and the log are killed or frozen.
+The first 324 seeds passed, with 360,000 such checks. Each of 11 planted bugs was found within the first 19 seeds.
+Those runs have no end users, so a model in `cluster::shared_reads::tests` covers callers. Its three planted bugs have not been run yet. A test on real processes records 72 watches while workers, gateways and the log are killed or frozen.
 
 ## What is left
 
