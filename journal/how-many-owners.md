@@ -45,3 +45,6 @@ Two more faults showed in the coordinators' tests. A limit that faded within a m
 ## What it gains
 
 In the coordinators' tests, the figures of that first run widen four machines to eight within 600 ms. They narrow within 3 s of the load's fall, and a late owner under the same load is replaced without widening.
+
+On the VMs, in one run each, the owners narrowed to four machines 3 s after the set-up. At 1,000,000 calls a second they widened to nine within 0.4 s, and stayed.
+**That did not carry the load.** It answered about 760,000 a second and refused 8.3M at first. Epochs took 140 ms, and then waited 60 more for their input to be in the log, whose leader sent 216 MB/s.
