@@ -195,6 +195,11 @@ pub trait Log: Send + Sync {
     /// The offsets that the stream holds now.
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
 
+    /// Tests whether the log can be used. It is cheap enough for every worker to call several times a second.
+    async fn probe(&self) -> Result<(), LogError> {
+        self.bounds(Stream::Control).await.map(drop)
+    }
+
     /// Deletes exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
 

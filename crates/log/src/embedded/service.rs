@@ -56,6 +56,11 @@ pub(super) trait Service: Send + Sync {
     /// Fails if a later run may have begun.
     async fn confirm(&self) -> Result<(), LogError>;
 
+    /// The same, but it may rest on what was known a moment ago.
+    async fn confirm_lately(&self) -> Result<(), LogError> {
+        self.confirm().await
+    }
+
     /// Waits for room, and queues records that are stored together or not at all. Makes a new topic.
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError>;
 

@@ -71,6 +71,8 @@ pub(super) enum Action {
     /// Any number of lists of shards and their records follow. Each is answered with those shards and the
     /// records' offsets, in order. The request's own stream does not matter.
     AppendToShards,
+    /// Answered with `()` if the log can be used. So is each `()` that follows.
+    Probe,
 }
 
 pub(super) type Bounds = Range<Offset>;

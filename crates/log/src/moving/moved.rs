@@ -154,6 +154,10 @@ impl Log for Moved {
         self.follow(Stream::Control, from, |from| self.log.read_attachments(from))
     }
 
+    async fn probe(&self) -> Result<(), LogError> {
+        self.log.probe().await
+    }
+
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
         let (kept, first) = (self.log.bounds(stream).await?, self.first(stream));
         Ok(kept.start + first..kept.end + first)

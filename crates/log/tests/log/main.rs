@@ -8,6 +8,7 @@ mod embedded_process;
 mod erasure;
 mod moving;
 mod open_ahead;
+mod probes;
 mod replica_chaos;
 mod replica_congestion;
 mod replica_disks;

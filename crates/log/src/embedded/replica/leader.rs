@@ -241,6 +241,15 @@ impl Service for Leader {
         confirmed.ok_or_else(not_leading)?
     }
 
+    async fn confirm_lately(&self) -> Result<(), LogError> {
+        let heard = self.replica.raft()?.metrics().borrow_watched().last_quorum_acked;
+        let lately = TUNING.replica.election_timeout.start;
+        match heard.is_some_and(|heard| openraft::Instant::elapsed(&*heard) < lately) {
+            true => self.look(|_| ()),
+            false => self.confirm().await,
+        }
+    }
+
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
         self.submit(Command::Append(channel.clone(), records)).await
     }
