@@ -11,7 +11,7 @@ use epochwright_engine::{Engine, Epoch, SchemaHistory};
 use super::checkpoint::history::History;
 use super::checkpoint::keeper::Keeper;
 use super::{Effect, Now, Settings};
-use crate::{Cut, Member};
+use crate::{Cut, Member, TakenRecord};
 
 /// What stays the same for the life of a worker's process.
 #[derive(Clone, Debug)]
@@ -39,6 +39,8 @@ pub(super) struct Context {
     /// Handovers are likely, and the cache of large values had room at the last checkpoint.
     pub(super) standbys_keep_values: bool,
     pub(super) effects: VecDeque<Effect>,
+    /// What the running epoch has taken here. That goes to the gateways with its replies.
+    pub(super) taken: Vec<TakenRecord>,
 }
 
 impl Context {
@@ -54,6 +56,7 @@ impl Context {
             keeper: Keeper::default(),
             standbys_keep_values: false,
             effects,
+            taken: Vec::new(),
         }
     }
 

@@ -463,6 +463,7 @@ impl Rig {
         } else if self.reaches(me, Node::Log) && self.workers[i].view < self.log.view_number() {
             self.workers[i].view = self.log.view_number();
             self.workers[i].liveness.set_view(now, self.log.home().expect("there is a view"));
+            self.workers[i].liveness.set_owners(self.log.view().expect("there is a view"));
         }
         let worker = &mut self.workers[i];
         let activity = match self.log.view().and_then(|view| view.index_of(&worker.member)) {
