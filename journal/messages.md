@@ -98,3 +98,31 @@ The questions for the 25 machines:
 
 1. With three steps, what does each change to the messages gain in p50 and p99, on four owners' machines?
 2. Do the owners widen at 1,000,000 calls a second, and what binds then?
+
+### On ten machines
+
+The first such build had been merged with the widening of owners, and the benchmark's set-up had widened them to ten or eleven machines, where they stayed. So this is not what we had asked.
+A plain run took 60 / 154 ms with three steps, against 35 / 63 with four steps on four machines. Its median epoch took 22 ms against 12, and a cut 17 against 10. A run of 65 s had ten handovers, since any of ten machines can turn late.
+
+The table has the change in the median half second's p50, over 114 half seconds. The standard error is 2.1%.
+
+| | |
+|---|--:|
+| without routing, so with four steps | -1.6% |
+| without gathering input for the followers | -0.2% |
+| with every cut sent to every worker | +1.0% |
+| with a new connection for each probe | +4.4% |
+| with feeds that are not compressed | -2.2% |
+| *not kept:* feeds only every 40 ms | -2.7% |
+| *not kept:* appends at least 3 ms apart | -0.9% |
+| *not kept:* hubs spin for 3 ms | -3.4% |
+| *not kept:* spokes spin too | +21% |
+
+**We had expected more from fewer messages.** Hardly anything but the number of owners moved the latency. Routing sends a preview and a record to each machine, which was 13,700 and 8,800 packets a second, and its first step took 9 ms.
+
+At 1,000,000 calls a second that build collapsed, and refused 9.1M of 12M calls at first. It twice took back a machine that was losing four cores, and the four handovers left a backlog.
+The retries then tripled what the one machine of the load sent, to 386 MB a second, which was all that its tunnel could carry. So later runs at that rate use two such machines.
+
+### On four machines
+
+The owners now narrow when the rate falls. The same questions again, and: do previews still pay there?
