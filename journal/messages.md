@@ -99,30 +99,42 @@ The questions for the 25 machines:
 1. With three steps, what does each change to the messages gain in p50 and p99, on four owners' machines?
 2. Do the owners widen at 1,000,000 calls a second, and what binds then?
 
-### On ten machines
+They took two clusters, and 37 core-hours. Every check passed.
 
-The first such build had been merged with the widening of owners, and the benchmark's set-up had widened them to ten or eleven machines, where they stayed. So this is not what we had asked.
-A plain run took 60 / 154 ms with three steps, against 35 / 63 with four steps on four machines. Its median epoch took 22 ms against 12, and a cut 17 against 10. A run of 65 s had ten handovers, since any of ten machines can turn late.
+### The results
 
-The table has the change in the median half second's p50, over 114 half seconds. The standard error is 2.1%.
+The table has the change in the median half second's p50, in runs of 65 s. *Not kept* marks a change that was only tried.
 
-| | |
-|---|--:|
-| without routing, so with four steps | -1.6% |
-| without gathering input for the followers | -0.2% |
-| with every cut sent to every worker | +1.0% |
-| with a new connection for each probe | +4.4% |
-| with feeds that are not compressed | -2.2% |
-| *not kept:* feeds only every 40 ms | -2.7% |
-| *not kept:* appends at least 3 ms apart | -0.9% |
-| *not kept:* hubs spin for 3 ms | -3.4% |
-| *not kept:* spokes spin too | +21% |
+| | on 10 or 11 machines, ±2.1% | on four, with noisier hosts, ±3.8% |
+|---|--:|--:|
+| without routing, so with four steps | -1.6% | +1.3% |
+| without previews | | **+18%** |
+| without gathering input for the followers | -0.2% | -1.7% |
+| with every cut sent to every worker | +1.0% | **+8.4%** |
+| with a new connection for each probe | **+4.4%** | +2.1% |
+| with feeds that are not compressed | -2.2% | +2.6% |
+| *not kept:* feeds only every 40 ms | -2.7% | -2.1% |
+| *not kept:* feeds held until the next epoch's first step has left | -1.1% | -2.3% |
+| *not kept:* a spoke's replies do not wake its hub | -0.5% | +7.4% |
+| *not kept:* appends further apart, the more records they have | -1.3% | +2.4% |
+| *not kept:* appends at least 3 ms apart (±2.8%, ±4.9%) | -0.9% | -8.0% |
+| *not kept:* hubs spin for 3 ms | -3.4% | +2.7% |
+| *not kept:* spokes spin too | **+21%** | |
 
-**We had expected more from fewer messages.** Hardly anything but the number of owners moved the latency. Routing sends a preview and a record to each machine, which was 13,700 and 8,800 packets a second, and its first step took 9 ms.
+The figures after ± are standard errors, so among this many one or two will pass twice that by chance. The pings and the timings had no switch.
 
-At 1,000,000 calls a second that build collapsed, and refused 9.1M of 12M calls at first. It twice took back a machine that was losing four cores, and the four handovers left a backlog.
-The retries then tripled what the one machine of the load sent, to 386 MB a second, which was all that its tunnel could carry. So later runs at that rate use two such machines.
+**We had expected far more from fewer messages.** Only the cuts at the log's leader show at all, with a few percent each. The number of owners and the hosts' noise decide the latency.
 
-### On four machines
+**Three steps gain nothing on these machines.** Routing sends a preview and a record to each owner's machine, which on ten was 13,700 and 8,800 packets a second. And the hand-out within a machine costs about as much as the crossing that it replaces:
+on four machines the first step took 8.5 ms, and the other two 3.8 and 3.1. [On one machine with a delay](three-steps.md), only crossings were slow.
 
-The owners now narrow when the rate falls. The same questions again, and: do previews still pay there?
+The first column is an accident. That build's owners had widened during the benchmark's set-up, and [never narrowed again](how-many-owners.md). A plain run then took 60 / 154 ms, with a median epoch of 22 ms against 12 on four machines.
+Its 65 s had ten handovers, since any of ten machines can turn late.
+
+At 1,000,000 calls a second that build collapsed. It twice took back a machine that was losing four cores, and the retries then tripled what the load's one machine sent, to 386 MB a second.
+That was all that its tunnel could carry, so later runs at that rate use two such machines.
+
+### Not built
+
+- **Spokes with no reader at all.** A probe can say where the control log ends, so a spoke needs to fetch only what its hub has missed. The second run above had that. [The slow reader](a-cut-through-the-log.md) that we kept costs the leader 900 messages and 5 to 14 MB a second more, but hears of a view at once.
+- **Heartbeats by machine.** They are 2,800 packets a second at each coordinator, and 7,800 when every step takes over 30 ms. A quick eviction needs those of all workers, to tell a silent worker from a deaf coordinator.

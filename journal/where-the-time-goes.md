@@ -363,3 +363,11 @@ Means over the load, for all of a machine's processes.
 | worker-9 | worker | 1.7 | 1.9 | 0.0% | 18.3 |
 | worker-10 | worker | 1.7 | 3.4 | 0.0% | 4.6 |
 | worker-11 | worker | 1.6 | 2.7 | 0.0% | 4.7 |
+
+## With three steps, and a leader that moves
+
+The questions for the same 25 machines, and a second one for the load:
+
+1. What are the sale's p50 and p99 now, in turns with b852ea0f, and what makes the slowest 1%?
+2. What are they with all 96 workers as owners, and at 1,000,000 calls a second?
+3. How long do commits pause when an owner's machine goes silent, and when a zone does?
