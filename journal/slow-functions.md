@@ -39,10 +39,43 @@ So a call that reads them before its slow part still runs in the step. That is t
 
 Slow calls on one entity would all start together, and all but one lose. So the first loser gets the entity's *turn*, and others wait without running. Only one that loses all the same runs in the step.
 
+## Measurements
+
+Six Rust workers took 20,000 purchases a second, on twelve cores of a machine that others kept busy. Each row is one run of 5 s, in this order, on one cluster. The control drifted from 6 to 9 ms meanwhile, so the table shows no ratio to within a half.
+No worker restarted. The slow functions were outside `#[functions]`, and so could not be interrupted.
+
+| beside the purchases | their p50 | their p99 | its own p50 |
+|---|--:|--:|--:|
+| nothing | 6 ms | 28 ms | |
+| 20 calls a second of 50 ms | 6 | 14 | 59 ms |
+| 2 calls a second of 500 ms | 6 | 12 | 509 |
+| 20 reads a second of 50 ms | 6 | 14 | 58 |
+| 2 reads a second of 500 ms | 9 | 17 | 512 |
+| 20 calls a second that sleep for 50 ms | 9 | 19 | 64 |
+| 2,000 quick calls a second | 9 | 17 | 10 |
+| the same function, now with one call in 100 of 50 ms | 12 | 81 | 13 |
+| 15 a second on one entity, which each reads before its 50 ms | 12 | 30 | 64 |
+| 20 callees a second of 50 ms, whose results are not used | 11 | 24 | 74 |
+| the same, with results | 10 | 24 | 70 |
+| 20 timers a second of 50 ms | 10 | 20 | |
+| 20 calls a second that read the time before their 50 ms | **39** | 89 | 2,600, and 8 of 100 got `retry` |
+| two endless reads | 10 | 17 | `set_aside` after 2.1 s |
+| two endless calls | 12 | 24 | `set_aside` after 4.2 s |
+| nothing | 9 | 18 | |
+
+Not measured: Python's latency, a quiet machine, and the instructions of a purchase. `engine-bench count sale` should show a few tests of flags for each run and each function.
+
+## What remains
+
+- The overdrafts and rests of `commit/budget.rs` are still there. They now matter only to a run that stays in the step, and overlap with the rest of a call that insists. One rule could replace both.
+- Random numbers could come from the request instead of the epoch. A call could then draw them before its slow part.
+- A transaction that is slow because it makes thousands of quick calls stays in the step.
+
 ## What failed
 
 - **Turns deadlocked twice,** which the random programs found within 450 seeds. A call that waited for a turn kept the last helper, which the turn's owner needed. And two owners on two workers each waited for the other's check. A waiter now gives up its helper, and a turn lasts only while its owner's helper works.
 - **An addition that overflowed was read twice** in a helper and once in the step, so the sampled second run reported correct functions as not deterministic.
+- **Waiting refunded a call's time,** as it does for one that loses its copies. So a call whose slow runs add up took over a minute to be set aside.
 - **An endless read was never answered** to a client that gives up after 2 s, since each attempt started again. A worker now remembers the last 256 such reads.
 
 ## Tests
