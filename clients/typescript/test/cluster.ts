@@ -61,7 +61,7 @@ export class Cluster {
       const address = `127.0.0.1:${Number(process.env.PORT) + 90 + index}`;
       const servers = documented
         .replace("gateway-0:7400", new URL(gateway).host)
-        .replace("server gateway-1:7400;", "")
+        .replace(/server gateway-1:.*/, "")
         .replace("8080", address);
       const folder = mkdtempSync(join(this.#dir, "nginx-"));
       const file = join(folder, "nginx.conf");

@@ -166,7 +166,7 @@ impl Writer {
                 Detail::Slow(took) => {
                     if let Some(unreported) = self.is_due(*id, Warning::Slow) {
                         let took = Duration::from_millis(took.as_millis() as u64);
-                        write_line!(module_path!(), WARN, ?took, unreported, "a function was slow");
+                        write_line!(module_path!(), WARN, ?took, unreported, "a slow function ran");
                     }
                 }
                 Detail::Truncated => {

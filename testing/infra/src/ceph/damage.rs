@@ -39,7 +39,7 @@ const MAP_IS_WRITTEN: &str = "wrote monmap";
 
 /// Complaints that say nothing about what a disk holds: another process has its lock, or a write failed.
 const HINDRANCES: [&str; 6] = [
-    "Resource temporarily unavailable",
+    BUSY,
     "No space left on device",
     "While appending",
     "While fdatasync",
@@ -141,10 +141,21 @@ fn examine(
     Ok(())
 }
 
+/// A daemon that was killed keeps its disk locked until the kernel has ended its asynchronous requests.
+const BUSY: &str = "Resource temporarily unavailable";
+const LOCK_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// Whether `check` finds no damage. Fails if it could not tell.
 fn passes(node_dir: &NodeDir, check: &mut Command) -> anyhow::Result<bool> {
     check.stdin(node_dir.stdin()?);
-    let output = kill_with_parent(check).output().context("cannot run Ceph")?;
+    let (check, deadline) = (kill_with_parent(check), Instant::now() + LOCK_TIMEOUT);
+    let output = loop {
+        let output = check.output().context("cannot run Ceph")?;
+        if !String::from_utf8_lossy(&output.stderr).contains(BUSY) || Instant::now() > deadline {
+            break output;
+        }
+        sleep(Duration::from_millis(200));
+    };
     let complaint = String::from_utf8_lossy(&output.stderr);
     let has_finished = output.status.success() || complaint.contains(MAP_IS_WRITTEN);
     if has_finished && !complaint.contains("Corruption: ") {
@@ -166,6 +177,15 @@ fn says(file: &Path, word: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_check_waits_for_a_disk_that_is_still_locked() {
+        let dir = tempfile::tempdir().unwrap();
+        let node_dir = NodeDir::inspect(dir.path()).unwrap();
+        let script = format!("[ -e tried ] || {{ touch tried; echo '{BUSY}' >&2; exit 1; }}");
+        let mut check = Command::new("sh");
+        assert!(passes(&node_dir, check.args(["-c", &script]).current_dir(&dir)).unwrap());
+    }
 
     #[test]
     fn neither_a_crash_after_the_check_nor_a_write_error_counts_as_damage() {

@@ -11,8 +11,8 @@ const MUTANTS: &[Mutant] = &[
         bug: "replies are confirmed before their cut is accepted",
         edits: &[(
             "cluster/src/worker/epoch/reply_route.rs",
-            "frames, traced }));",
-            "frames, traced })); cx.effects.push_back(Effect::Confirm { attempt, gateways: Vec::new() });",
+            "cx.effects.push_back(Effect::Reply(replies));",
+            "let attempt = replies.attempt; cx.effects.push_back(Effect::Reply(replies)); cx.effects.push_back(Effect::Confirm { attempt, gateways: Vec::new() });",
         )],
     },
     Mutant {
