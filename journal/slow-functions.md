@@ -65,6 +65,12 @@ No worker restarted. The slow functions were outside `#[functions]`, and so coul
 
 Not measured: Python's latency, a quiet machine, and the instructions of a purchase. `engine-bench count sale` should show a few tests of flags for each run and each function.
 
+## Off in Python
+
+Half an hour of checks found two wrong answers, both from state that a Python process keeps outside the dialogue. A call that came back missed its caller's unsaved lists.
+And a first import ends its run so that the engine repeats it, but the repeat went to another process, imported again, and the call aborted with `too_deep`. That cause is by reading.
+So a Python worker has no helpers unless `--helpers` is given. Before that changes, all of Python's tests should pass with every function forced into a helper, and with functions that change sides at random.
+
 ## What remains
 
 - The overdrafts and rests of `commit/budget.rs` are still there. They now matter only to a run that stays in the step, and overlap with the rest of a call that insists. One rule could replace both.

@@ -10,4 +10,4 @@
 
 **Tests.** `helpers.rs` in `testing/apps/rogue/tests/containment`, and `python/tests/test_slow_functions.py`, which replaces this bug's script.
 
-**Still open.** A call that has read the time, a random number or a hot entity before its slow part runs in the step in the end. So does the first slow run of a function that has been quick and cannot be interrupted, and a call that asks over 4,096 questions.
+**Still open.** Helpers are [off by default in Python](../slow-functions.md#off-in-python). A call that has read the time, a random number or a hot entity before its slow part runs in the step in the end. So does the first slow run of a function that has been quick and cannot be interrupted, and a call that asks over 4,096 questions.

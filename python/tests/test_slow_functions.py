@@ -35,6 +35,11 @@ class Box(Entity):
 FOR_EVER = 10**15
 
 
+@pytest.fixture(autouse=True)
+def with_helpers(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("EPOCHWRIGHT_HELPERS", "8")
+
+
 def send(cluster: Cluster, lines: list[dict[str, Any]]) -> list[dict[str, Any]]:
     body = "\n".join(json.dumps({"entity": "box", **line}) for line in lines).encode()
     with urlopen(f"{cluster.gateways[0]}/v1/batch", body, timeout=120) as replies:

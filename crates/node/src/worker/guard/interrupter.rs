@@ -51,7 +51,7 @@ impl Interrupter {
 
     /// For a run that has spent the last tick in functions, and not in the engine.
     pub(super) fn move_to_helper(&self, run: u64) {
-        if self.guard.limits.helpers > 0 && self.guard.staying.load(Relaxed) != run {
+        if self.guard.max_helpers() > 0 && self.guard.staying.load(Relaxed) != run {
             self.guard.moved.store(run, Relaxed);
             self.stop(run);
         }

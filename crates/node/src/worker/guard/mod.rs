@@ -59,9 +59,9 @@ pub(super) struct Limits {
     #[arg(long, env = "EPOCHWRIGHT_SLOW_CALL", default_value = "50ms", value_name = "DURATION")]
     slow_call: humantime::Duration,
     /// The most processes in which slow functions run, of which one function may use half. With 0 they run in
-    /// the worker, and hold up all calls
-    #[arg(long, env = "EPOCHWRIGHT_HELPERS", default_value_t = 8, value_name = "PROCESSES")]
-    pub(super) helpers: u16,
+    /// the worker, and hold up all calls [default: 8 in Rust, 0 in Python]
+    #[arg(long, env = "EPOCHWRIGHT_HELPERS", value_name = "PROCESSES")]
+    helpers: Option<u16>,
 }
 
 impl Limits {
@@ -161,6 +161,12 @@ pub(super) struct CallGuard {
 }
 
 impl CallGuard {
+    /// Helpers keep a slow function from delaying others. They are off for Python, where a call that moves between
+    /// processes can abort wrongly. Turn them on once that is mended: see journal/slow-functions.md.
+    pub(super) fn max_helpers(&self) -> usize {
+        self.limits.helpers.unwrap_or(if self.application.is_interpreted() { 0 } else { 8 }).into()
+    }
+
     /// First reports the call, if any, that was running when the previous process was killed.
     pub(super) async fn new(
         worker: String,

@@ -106,7 +106,7 @@ pub(super) struct Pool {
 impl Pool {
     /// `None` if the worker is to have no helpers.
     pub(super) fn start(guard: &Arc<CallGuard>) -> std::io::Result<Option<Self>> {
-        let ((chores, asked), limit) = (mpsc::channel(), guard.limits.helpers.into());
+        let ((chores, asked), limit) = (mpsc::channel(), guard.max_helpers());
         if limit == 0 {
             return Ok(None);
         }
