@@ -190,6 +190,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B68](B68.md) | A cache that is cleared when full can abort | fixed |
 | [W118](W118.md) | More set-ups on first use were undone in part | fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
+| [W200](W200.md) | A Python call that came back missed its caller's changes if one of them was slow | fixed |
 
 ## Security
 
@@ -369,6 +370,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B50](B50.md) | Casts of some random numbers and hashes aborted | fixed |
 | [B51](B51.md) | A woken worker reported a lost checkpoint | fixed |
 | [B49](B49.md) | A loop of calls through `self` was quadratic | fixed |
+| [B200](B200.md) | A worker does not count its helpers' memory, or clear them away when it restarts | open |
+| [B201](B201.md) | An endless call on a busy entity blocks that entity for several times `--call-time` | open |
 | [B54](B54.md) | A correct cache made every call abort | fixed |
 | [B55](B55.md) | A backup failed on a store whose writes wait in one queue | fixed |
 | [B56](B56.md) | A purge that was paused failed, and called an object lost | fixed |

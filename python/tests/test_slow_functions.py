@@ -15,6 +15,7 @@ from epochwright import Entity
 
 class Box(Entity):
     count: int = 0
+    items: list[str] = []
 
     def add(self) -> int:
         self.count += 1
@@ -31,6 +32,26 @@ class Box(Entity):
         Box(to).work(steps)
         self.count = before + 1
         return self.count
+
+    def push(self, steps: int) -> list[str]:
+        self.work(steps)
+        self.items.append("callee")
+        return self.items
+
+    def push_twice(self, own_steps: int, callee_steps: int) -> list[str]:
+        self.work(own_steps)
+        self.items.append("caller")
+        return Relay(self.key).push(callee_steps)
+
+    def visit(self, to: str, own_steps: int, callee_steps: int) -> None:
+        Box(to).push_twice(own_steps, callee_steps)
+
+    def get(self) -> list[str]:
+        return self.items
+
+class Relay(Entity):
+    def push(self, steps: int) -> list[str]:
+        return Box(self.key).push(steps)
 """
 FOR_EVER = 10**15
 
@@ -77,3 +98,19 @@ def test_slow_calls_commit_in_one_order_and_endless_ones_restart_no_worker(tmp_p
         with pytest.raises(Aborted, match="set_aside"):
             client.entity("box", "endless").work(steps=FOR_EVER)
         assert "reported the call" not in cluster.logs()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("slow", ["own_steps", "callee_steps"])
+def test_a_call_that_comes_back_sees_a_list_that_its_caller_has_changed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, slow: str
+) -> None:
+    monkeypatch.setenv("EPOCHWRIGHT_CALL_TIME", "10m")
+    (app := tmp_path / "boxes.py").write_text(APP)
+    steps = {"own_steps": 0, "callee_steps": 0, slow: 10_000_000}
+    both = ["caller", "callee"]
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=120) as client:
+        for key in "abcd":
+            assert client.entity("box", key).push_twice(**steps) == both
+            client.entity("box", key).visit(to=key * 2, **steps)
+            assert [client.entity("box", it).get() for it in (key, key * 2)] == [both, both]

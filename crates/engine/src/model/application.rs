@@ -154,6 +154,9 @@ pub trait Application: Send + Sync {
 
     /// Whether any of its loops can be interrupted, and a process takes long to load it. Its functions then run in
     /// the step until they prove slow. Those of a compiled application first have to prove quick, in a [helper](crate::Helper).
+    ///
+    /// Its functions may also keep changes unwritten during a call, for a callee of the same entity to find in the
+    /// process's memory. So a transaction in which a call comes back to an entity never uses a helper.
     fn is_interpreted(&self) -> bool {
         false
     }

@@ -266,6 +266,10 @@ impl Host for Blind<'_> {
         self.entity
     }
 
+    fn has_come_back(&self) -> bool {
+        false
+    }
+
     fn is_guessing(&self) -> bool {
         true
     }

@@ -76,6 +76,7 @@ pub(super) fn check(
         is_traced,
         function: Catalog::MISSING,
         tick: 0,
+        running: 0,
         recording: Recording::default(),
     };
     check.until_answer();
@@ -116,6 +117,8 @@ struct Check<'a> {
     /// The running function, and the last tick that the trace has given.
     function: FunctionId,
     tick: u32,
+    /// How many functions have begun and not ended.
+    running: u16,
     recording: Recording,
 }
 
@@ -185,7 +188,9 @@ impl<'a> Check<'a> {
                     self.tick = tick;
                     let clock = self.is_traced.then_some(self.monitor);
                     let span = clock.map(|clock| (OpenSpan::begin(tick, clock), clock));
+                    self.running += 1;
                     let returned = slow::invoke(self.application, invocation, self);
+                    self.running -= 1;
                     if let Some((span, clock)) = span {
                         let span =
                             span.end(invocation, returned.is_ok().then_some(self.tick), clock);
@@ -212,6 +217,10 @@ impl Host for Check<'_> {
 
     fn entity(&self) -> u64 {
         self.key.hash()
+    }
+
+    fn has_come_back(&self) -> bool {
+        self.running > 1
     }
 
     fn is_guessing(&self) -> bool {

@@ -161,6 +161,10 @@ impl Host for Execution<'_, '_> {
         self.run.touches.key(self.current).hash()
     }
 
+    fn has_come_back(&self) -> bool {
+        self.run.touches[self.current].running > 1
+    }
+
     fn is_guessing(&self) -> bool {
         self.has_guessed_rows || self.stop == Some(Stop::Pending)
     }
@@ -279,6 +283,7 @@ impl Execution<'_, '_> {
                 copy,
                 origin,
                 has_spoken: false,
+                running: 0,
                 extent: CopyExtent::Row,
                 lacks_value: false,
                 map_reads: MapReads::default(),
@@ -310,10 +315,12 @@ impl Execution<'_, '_> {
         let revision = self.revision();
         let earlier_spans = self.run.touches[callee].map_reads.spans().0.len();
         let calling_function = std::mem::replace(&mut self.function, function);
+        self.run.touches[callee].running += 1;
         let returned = match self.is_traced {
             true => self.invoke_in_span(invocation),
             false => slow::invoke(self.application, invocation, self),
         };
+        self.run.touches[callee].running -= 1;
         self.function = calling_function;
         let (returned, has_written) = (self.exit(returned), self.revision() != revision);
         (self.current, self.depth) = (caller, self.depth - 1);

@@ -27,6 +27,8 @@ pub(crate) struct TouchedEntity {
     pub(crate) is_read: bool,
     /// It has called a function, or emitted an event.
     pub(super) has_spoken: bool,
+    /// How many of its functions have begun and not ended.
+    pub(super) running: u16,
     /// Some function that was called on the entity may write.
     pub(super) has_writer: Hint,
     /// The first that was called on it.

@@ -20,6 +20,9 @@ pub(in crate::run) trait Host: Scope + Sized {
     /// The hash of the running entity's key.
     fn entity(&self) -> u64;
 
+    /// Whether another function of that entity is waiting for the running one.
+    fn has_come_back(&self) -> bool;
+
     /// Whether what it tells a function from now on may be made up.
     fn is_guessing(&self) -> bool;
 
@@ -54,7 +57,9 @@ fn invoke_anywhere<H: Host>(
     let (stack_factor, passes_only_json) = (host.stack_factor(), host.passes_only_json());
     let start = Start { invocation, stack_factor, passes_only_json };
     let (entity, is_guessing) = (host.entity(), host.is_guessing());
-    let returned = match host.slow_runs().place(start, entity, is_guessing, H::IS_OPTIONAL) {
+    let shares_memory = application.is_interpreted() && host.has_come_back();
+    let kind = (is_guessing, H::IS_OPTIONAL);
+    let returned = match host.slow_runs().place(start, entity, shares_memory, kind) {
         Place::Step => return crate::run::invoke(application, invocation, host),
         Place::Dialogue(at) => follow(at, host),
         Place::Nowhere => None,
@@ -126,7 +131,13 @@ impl SlowRuns {
     }
 
     /// Decides where a function runs, and starts it if that is in a helper.
-    fn place(&mut self, start: Start, entity: u64, is_guessing: bool, is_optional: bool) -> Place {
+    fn place(
+        &mut self,
+        start: Start,
+        entity: u64,
+        shares_memory: bool,
+        (is_guessing, is_optional): (bool, bool),
+    ) -> Place {
         let function = start.invocation.function;
         let standing = self.standings.get(usize::from(function.0)).filter(|_| !self.stays);
         let Some(&standing) = standing else { return Place::Step };
@@ -152,7 +163,15 @@ impl SlowRuns {
         if is_optional && is_slow {
             return Place::Nowhere;
         }
-        if record.stays || !(is_slow || standing.trips > 0 || root.takes_callees) {
+        let wants_helper = is_slow || standing.trips > 0 || root.takes_callees;
+        // It uses what its waiting caller has not written yet, which is in no other process and in no dialogue.
+        if shares_memory && !record.stays && (wants_helper || record.has_work()) {
+            record.stays = true;
+            record.dialogues.abandon_from(0);
+            present.repeat::<()>();
+            return Place::Nowhere;
+        }
+        if record.stays || !wants_helper {
             return Place::Step;
         }
         let start = Reply::Start(start).encode();
