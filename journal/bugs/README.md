@@ -213,6 +213,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V15](V15.md) | A token cancelled request IDs outside its prefix | fixed |
 | [V16](V16.md) | A revocation was ignored after a missing newline | fixed |
 | [V17](V17.md) | A revocation was ignored if other text preceded it on its line | fixed |
+| [V190](V190.md) | The public reached a function whose mark an upgrade had removed | partly fixed |
 
 ## Halts, hangs and crashes
 
@@ -376,6 +377,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B55](B55.md) | A backup failed on a store whose writes wait in one queue | fixed |
 | [B56](B56.md) | A purge that was paused failed, and called an object lost | fixed |
 | [B64](B64.md) | A lost index note still stops upgrades, backups and purges | open |
+| [B190](B190.md) | No user could watch at a gateway with credentials | fixed |
 
 ## Shortfalls that the documents admitted
 

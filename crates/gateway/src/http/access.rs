@@ -177,31 +177,31 @@ impl Access {
     }
 
     /// A check for a stream of events, which can outlast its token.
-    pub(super) fn keeps_allowing(&self, head: &Parts, topic: String) -> impl Fn() -> bool + use<> {
-        self.keeps_granting(head, move |grant| grant.may_read(&topic))
+    pub(super) fn keeps_allowing(
+        &self,
+        caller: &Caller,
+        topic: String,
+    ) -> impl Fn() -> bool + use<> {
+        self.keeps_granting(caller, move |grant| grant.may_read(&topic))
     }
 
     /// The same for watches, which end at any change of their token's functions.
-    pub(super) fn keeps_functions(
-        &self,
-        head: &Parts,
-        caller: &Caller,
-    ) -> impl Fn() -> bool + use<> {
+    pub(super) fn keeps_functions(&self, caller: &Caller) -> impl Fn() -> bool + use<> {
         let first = caller.grant.clone();
-        self.keeps_granting(head, move |now| {
+        self.keeps_granting(caller, move |now| {
             first
                 .as_ref()
                 .is_some_and(|it| (it.admin, &it.functions) == (now.admin, &now.functions))
         })
     }
 
+    /// Only a named token can lose its grant.
     fn keeps_granting<F: Fn(&Grant) -> bool>(
         &self,
-        head: &Parts,
+        caller: &Caller,
         allows: F,
     ) -> impl Fn() -> bool + use<F> {
-        let hash = token_hash(&head.headers)
-            .filter(|hash| self.tokens.iter().all(|(token, _)| token != hash));
+        let hash = caller.grant.as_ref().and(caller.token).map(blake3::Hash::from);
         let named = hash.zip(self.named_tokens.clone());
         move || {
             named.as_ref().is_none_or(|(hash, tokens)| {

@@ -45,7 +45,7 @@ impl Frontend {
             &self.backpressure,
         )
         .await?;
-        let (caller, parent) = (&self.access.check_again(head, caller)?, &routes::parent(head));
+        let (caller, parent) = (&self.check_again(head, caller)?, &routes::parent(head));
         let lines: Vec<_> = split_lines(&body.bytes).take(limits::BATCH_LINES + 1).collect();
         let count = lines.len();
         if count > limits::BATCH_LINES {

@@ -264,7 +264,7 @@ impl Frontend {
                 let lines =
                     Box::pin(self.events.stream(caller.token, &topic, query, marks_its_end))
                         .await?;
-                let is_allowed = self.access.keeps_allowing(head, topic.into_owned());
+                let is_allowed = self.access.keeps_allowing(caller, topic.into_owned());
                 let frames = lines.map(move |lines| match is_allowed() {
                     true => lines.map(Frame::data),
                     false => Err(io::ErrorKind::PermissionDenied.into()),
@@ -345,7 +345,7 @@ impl Frontend {
             &self.backpressure,
         )
         .await?;
-        let caller = &self.access.check_again(head, caller)?;
+        let caller = &self.check_again(head, caller)?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
         let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
@@ -354,6 +354,14 @@ impl Frontend {
         let reply = self.submit(caller, call).await?;
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
+    }
+
+    /// The last check of a caller, once all of the request has arrived.
+    pub(super) fn check_again(&self, head: &Parts, caller: &Caller) -> Result<Caller, Refusal> {
+        if caller.is_public() {
+            self.known_marks.check()?;
+        }
+        self.access.check_again(head, caller)
     }
 
     /// A read whose reply is the same for everyone, so that caches may keep it.
@@ -373,6 +381,7 @@ impl Frontend {
         let call = &Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
         let reply = self.submit(&Caller { is_hidden: true, ..caller.clone() }, call).await?;
         let (status, line) = reply.await.map_err(|_| Refusal::UNAVAILABLE)?;
+        self.known_marks.check()?;
         let mut response = whole(status, JSON, line);
         // An abort may have an exception's text, which is not for the public.
         let caching = if status == StatusCode::OK { "public, max-age=1" } else { "no-store" };

@@ -40,10 +40,11 @@ impl Frontend {
         head: &Parts,
         path: &str,
     ) -> Result<Response, Refusal> {
+        let caller = &self.check_again(head, caller)?;
         let (names, arguments) = (routes::names(path)?, routes::arguments_in_query(head)?);
         let mut request = Request::new(self, caller, [path.len() + arguments.len()])?;
         request.add(id, names.each_ref().map(|name| &**name), &arguments).await?;
-        let mut stream = request.open(head);
+        let mut stream = request.open();
         let first = timeout(TUNING.replies.deadline, stream.first_rejection(id)).await;
         Ok(match first.map_err(|_| Refusal::UNAVAILABLE)? {
             Some((status, line)) => whole(status, JSON, line),
@@ -61,7 +62,7 @@ impl Frontend {
         let body =
             body::receive(head, caller.token, body, what, limits::BATCH_BYTES, &self.backpressure)
                 .await?;
-        let caller = &self.access.check_again(head, caller)?;
+        let caller = &self.check_again(head, caller)?;
         let lines = Vec::from_iter(split_lines(&body.bytes).take(limits::BATCH_LINES + 1));
         if lines.len() > limits::BATCH_LINES {
             return Err(Refusal::too_large(what, limits::BATCH_LINES, "lines"));
@@ -74,7 +75,7 @@ impl Frontend {
             tokio::task::yield_now().await;
             request.validator.resume(&self.backpressure.throttle);
         }
-        Ok(respond(request.open(head)))
+        Ok(respond(request.open()))
     }
 }
 
@@ -148,14 +149,19 @@ impl<'a> Request<'a> {
             .ok_or(Refusal::OVERLOADED)
     }
 
-    fn open(mut self, head: &Parts) -> WatchStream {
+    fn open(mut self) -> WatchStream {
         // It was checked before the last watch was added.
         let _ = self.charge();
         let Self { frontend, validator: Validator { caller, .. }, watches, permit, memory } = self;
         let lease = Lease {
             end: caller.ended().map(move |()| drop((permit, memory))).boxed(),
             is_public: caller.is_public(),
-            is_valid: Box::new(frontend.access.keeps_functions(head, caller)),
+            is_valid: if caller.is_public() {
+                let known_marks = frontend.known_marks.clone();
+                Box::new(move || known_marks.check().is_ok())
+            } else {
+                Box::new(frontend.access.keeps_functions(caller))
+            },
         };
         WatchStream::open(&frontend.watches, watches, lease)
     }

@@ -10,6 +10,7 @@ use epochwright_engine::Answer;
 use crate::in_flight::{TICKETS_EACH, large_part};
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, Unlabelled, for_public, write_answer};
+use crate::public::KnownMarks;
 use crate::submission::Submission;
 use crate::tuning::TUNING;
 
@@ -21,6 +22,7 @@ struct Pending {
 
 pub(super) struct Readers {
     metrics: Arc<Metrics>,
+    known_marks: KnownMarks,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     /// Submissions that have been given reply lines since the last flush.
@@ -28,8 +30,14 @@ pub(super) struct Readers {
 }
 
 impl Readers {
-    pub(super) fn new(metrics: Arc<Metrics>) -> Self {
-        Self { metrics, pending: BTreeMap::new(), next_number: 0, unflushed: Vec::new() }
+    pub(super) fn new(metrics: Arc<Metrics>, known_marks: KnownMarks) -> Self {
+        Self {
+            metrics,
+            known_marks,
+            pending: BTreeMap::new(),
+            next_number: 0,
+            unflushed: Vec::new(),
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -72,6 +80,10 @@ impl Readers {
             self.unflushed.push(number);
         }
         let (answer, shared) = match answer {
+            // A read that was waiting at an upgrade is sent again, to the new workers.
+            _ if flows.client.is_public() && self.known_marks.check().is_err() => {
+                (Answer::OtherVersion, None)
+            }
             Answer::Aborted { .. } if flows.client.is_public() => (for_public(answer), None),
             _ => (answer, shared),
         };

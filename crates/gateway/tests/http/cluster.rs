@@ -200,6 +200,13 @@ impl State {
         self.gateway.as_ref().unwrap().send(frame.encode()).unwrap();
     }
 
+    /// Appends a view whose members run this version.
+    pub(crate) fn upgrade(&mut self, version: &str) {
+        let members = &mut self.view.as_mut().unwrap().members;
+        members.iter_mut().for_each(|it| it.version = epochwright_cluster::version_hash(version));
+        self.renew_view();
+    }
+
     /// Appends a view with the same members.
     pub(crate) fn renew_view(&mut self) {
         let mut view = self.view.take().unwrap();
@@ -345,6 +352,7 @@ impl Cluster {
             name: name.into(),
             incarnation: 0,
             address,
+            version: epochwright_cluster::version_hash("test"),
             ..Member::default()
         };
         let members = vec![member("worker", address), member("idle", "127.0.0.1:1".into())];

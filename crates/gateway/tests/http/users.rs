@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use clap::Parser;
 use epochwright_gateway::{Access, Public};
-use epochwright_link::{Insecure, PublicArgs, SecurityArgs, Tokens};
+use epochwright_link::{PublicArgs, SecurityArgs, Tokens};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde_json::{Value, json};
 
@@ -21,20 +21,21 @@ pub(crate) fn access(issuer: &Issuer, options: &[&str]) -> Access {
     #[derive(Parser)]
     struct Command {
         #[command(flatten)]
+        security: SecurityArgs,
+        #[command(flatten)]
         public: PublicArgs,
     }
     let words = ["gateway", "--oidc-issuer", &issuer.url, "--oidc-audience=shop"];
-    let args = Command::parse_from([&words, options].concat()).public;
-    let security = SecurityArgs { credentials: None, insecure: Insecure { insecure: false } };
+    let Command { security, public: args } = Command::parse_from([&words, options].concat());
     let tokens = Tokens { call: None, admin: Some(SERVICE.into()) };
     let access = Access::new(SocketAddr::from(([127, 0, 0, 1], 1)), &security, &tokens).unwrap();
     access.with_public(Public::start(&args, &*Echo::with_marks()))
 }
 
-pub(crate) struct Gateway(pub(crate) Client, Cluster);
+pub(crate) struct Gateway(pub(crate) Client, pub(crate) Cluster);
 
 impl Gateway {
-    async fn start(issuer: &Issuer, options: &[&str]) -> Self {
+    pub(crate) async fn start(issuer: &Issuer, options: &[&str]) -> Self {
         let cluster = Cluster::default();
         let address = cluster.serve(Echo::with_marks(), access(issuer, options)).await;
         cluster.replace_worker().await;

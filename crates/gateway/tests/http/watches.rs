@@ -1,12 +1,17 @@
 //! Watches and shared reads, as clients of each kind see them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use epochwright_link::{IssueArgs, trusting};
 use futures::future::join_all;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
 
 use crate::client::{Client, eventually, line, summary};
 use crate::cluster::Cluster;
@@ -164,4 +169,63 @@ async fn only_a_read_for_anyone_can_be_cached_and_it_is_the_same_for_all() {
         assert_eq!(get("echo/k/open").await.summary(), FORBIDDEN);
         assert_eq!(get("echo/k/show?args=%7B%22wrong%22:1%7D").await.status, 400);
     }
+}
+
+#[tokio::test]
+async fn a_user_can_watch_at_a_gateway_that_has_credentials() {
+    let (dir, issuer) = (tempfile::tempdir().unwrap(), Issuer::start().await);
+    let issue = IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2, renew: false };
+    let tls = Arc::new(trusting(Some(&issue.issue().unwrap().authority())).unwrap());
+    let gateway = Gateway::start(&issuer, &["--credentials", dir.path().to_str().unwrap()]).await;
+    let ada = issuer.token("ada", json!({}));
+    let commits = async |request: &str| {
+        let socket = TcpStream::connect(gateway.0.gateway).await.unwrap();
+        let name = "localhost".try_into().unwrap();
+        let mut link = TlsConnector::from(tls.clone()).connect(name, socket).await.unwrap();
+        let id = format!("idempotency-key: until:{}:a", now() + 600);
+        let head = format!("{request} HTTP/1.1\r\nauthorization: Bearer {ada}\r\n{id}\r\n\r\n");
+        link.write_all(head.as_bytes()).await.unwrap();
+        let mut lines = BufReader::new(link).lines();
+        let mut next = async || lines.next_line().await.unwrap().expect("it ended with no reply");
+        let is_ok = next().await.contains("200");
+        while is_ok && !next().await.contains("committed") {}
+        is_ok
+    };
+    eventually(async || commits("POST /v1/call/echo/k/open").await).await;
+    eventually(async || commits("GET /v1/watch/echo/k/open").await).await;
+}
+
+#[tokio::test]
+async fn the_public_gets_nothing_from_a_version_whose_marks_the_gateway_does_not_know() {
+    const RETRY: &str = "503 retry unavailable";
+    let issuer = Issuer::start().await;
+    let gateway = Gateway::ready(&issuer, &[]).await;
+    let ada = &*issuer.token("ada", json!({}));
+    let open = async |token| {
+        let mut watch = Replies::watch(gateway.0, token, "echo/k/show").await;
+        assert_eq!(watch.result().await["calls"], 1);
+        watch
+    };
+    let (mut own, public) = (open(SERVICE).await, [open(ada).await, open("").await]);
+
+    gateway.1.change(|state| state.upgrade("next"));
+    assert_eq!(gateway.say(SERVICE).await, "200 committed");
+    assert_eq!(own.result().await["calls"], 2);
+    for mut watch in public {
+        assert_eq!(watch.next().await, None);
+    }
+    assert_eq!(gateway.say(ada).await, RETRY);
+    let lines = line("a", "k").replace("say", "show");
+    for (token, request, body) in [
+        ("", "POST /v1/read/echo/k/show", ""),
+        (SERVICE, "GET /v1/read/echo/k/show", ""),
+        (ada, "GET /v1/watch/echo/k/show", ""),
+        (ada, "POST /v1/watch", &lines),
+        (ada, "POST /v1/batch", &lines),
+    ] {
+        assert_eq!(gateway.send(token, request, "", body).await.summary(), RETRY, "{request}");
+    }
+
+    gateway.1.change(|state| state.upgrade("test"));
+    eventually(async || gateway.say(ada).await == "200 committed").await;
 }
