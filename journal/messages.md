@@ -57,7 +57,7 @@ We took each run's eight worst stretches of 50 ms or more, and looked at the pac
 - **A handover.** Each took the p99 of its moment to 150 to 260 ms, where the pause between epochs was 10 to 46. No part of a cut was sent for up to 80 ms, and a backlog followed.
 - **A noisy gateway,** in all eight stretches of the quietest run. Its packets took up to 33 ms. Clients had a rule against that, but it let the gateway have up to 30% of the calls.
 - **A noisy leader of the log,** in all of the second run's. Its host took 0.7 cores, and the slowest calls waited 41 ms for their cut, against 19.
-- **Not TCP.** No connection timed out, under 0.1% of the packets on a call's path were sent again, and BBR held back no packet of a burst.
+- **Not TCP.** No connection timed out, at most 0.2% of the packets on a call's path were sent again, and BBR held back no packet of a burst.
 - **Not page faults of the workers,** who had under 50 a second on a machine.
 - **No epoch waited for a gateway.** While one stalled for 57 ms, the parts of cuts came as usual. A record's append leaves before its preview, and both use one tunnel.
 

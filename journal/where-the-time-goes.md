@@ -371,3 +371,175 @@ The questions for the same 25 machines, and a second one for the load:
 1. What are the sale's p50 and p99 now, in turns with b852ea0f, and what makes the slowest 1%?
 2. What are they with all 96 workers as owners, and at 1,000,000 calls a second?
 3. How long do commits pause when an owner's machine goes silent, and when a zone does?
+
+They took 59 core-hours. Commit 5f24c6cf and b852ea0f were release builds, with the small state above, and the new one ran first in each turn. [The benchmarks](../docs/benchmarks/many-machines.md#the-sale-beside-the-limit) have every run.
+
+| p50 / p99, ms | b852ea0f | 5f24c6cf | its lowest limit | p99 of its median 50 ms | cores stolen from the load's machine |
+|---|--:|--:|--:|--:|--:|
+| first turn | 169 / **540** | 41 / **287** | 6.3 / 24 | 53 | 0.5 |
+| second | 243 / **687** | 50 / **402** | 7.1 / 33 | 69 | 3.3 |
+| third | 237 / **1,629** | 53 / **148** | 9.6 / 39 | 77 | 3.3 |
+
+**The p99 is 4 to 12 times the limit, and no better than that of 2f9d6a5f above,** which ran on other machines. The p50 is 6 to 7 times the limit.
+The load's machine was noisy in two turns. In those the mean call took 18 ms longer at the client than in the gateways. We had taken the quieter of two before the first run.
+
+### What stands in the way
+
+1. **Owners are chosen while the cluster is idle, and a host's noise shows only under load.** In the first two runs, one of the four lost three cores as soon as the load began, and epochs took 50 ms.
+   It was replaced after 1.2 and 1.9 s, because [a handover must first be worth its pause](when-to-hand-over.md). Those seconds had a p99 of 470 to 1,100 ms, and they are more than 1% of a run. In the first run no later second passed 144 ms.
+   A machine that is this late should go within a few epochs, and what a machine did under the last load should count for more than its idle pings.
+2. **A handover still costs more than the p99 allows.** Its first epoch took 114 to 141 ms, and the calls around it 440 to 570. That includes the backlog that the late owner had left. We did not split that epoch.
+3. **A quiet stretch only just misses the target.** The first run's median 50 ms had a p99 of 53 ms, or 2.2 times its limit. A typical call spent 10 ms reaching an epoch, 14 in it, and 10 waiting for its cut.
+   [Half of a step is wake-ups within a machine, and three steps take as long as four did](messages.md). The engines computed for 14% of their time.
+4. **The owners can widen at 250,000 calls a second, and then stay wide.** In two of six such runs they went to nine machines in the load's first 0.2 s. Epochs then took 19 to 30 ms, against 13 to 16 on four.
+   We suspect that the opening burst looks like strain. Up to three more handovers followed, since any of nine machines can turn late.
+5. **With all 96 workers as owners, the noisiest machine decides,** as it did in b852ea0f. That run took 132 / 1,161 ms, with a median epoch of 53 ms and an owner that lost 2.8 cores.
+
+**At 1,000,000 calls a second** the owners widened to nine machines at once, and their median epoch took 39 ms. But the typical call waited 103 ms for its cut. The log's leader sent about 210 MB a second through one tunnel, whose one thread carried no more than 390 on the load's machine.
+In a run of an earlier build, parts left 60 ms after their epochs, which they do only while their input is not yet back from the log. Refusals then add retries.
+After 7.5 s the owners took in the three late machines too, and epochs took 144 ms. So input should move off the one leader, and late machines should stay out.
+
+**A silent machine** was one of nine owners. It was evicted, without a handover first, 171 ms after it was last heard, in two views. Commits paused for 454 ms, against the aim of 200. The eviction made all 88 other workers owners for 5 s.
+
+**A silent zone** had the log's leader, a gateway and two of the four owners. There were three pauses, against the aim of one of 400 ms:
+
+| second | no epoch for, ms | why |
+|---|--:|---|
+| 24 | 887 | A handover was proposed after about 0.15 s, but the log had a new leader only after 0.85. The heirs then needed 8 ms. |
+| 31 | 926 | The zone's eviction redid 426 epochs from the log, which is nearly all since the handover. So some new owner's copy had not followed them. |
+| 35 | 1,204 | A handover's heirs were still recovering when the next view replaced it. We did not find out why. |
+
+The 18,583 calls that lost their connection were sent again. The zone's workers had not rejoined 20 s after it was back, when the run ended.
+
+The tables are those of the first turn.
+
+#### Single calls
+
+From a call's arrival in its gateway. The last two columns add up. At the client, the mean was 52 ms.
+
+| stage, ms | median | mean | slowest 1% |
+|---|--:|--:|--:|
+| gateway | 0.1 | 0.3 | 0.4 |
+| append_wait | 0.5 | 0.5 | 0.7 |
+| input_append | 4.7 | 4.5 | 8.2 |
+| input_read | 0.2 | 0.9 | 47 |
+| epoch_wait | 4.4 | 7.5 | 54 |
+| deferred | 0.0 | 0.2 | 16.9 |
+| step_1 | 7.4 | 9.5 | 34 |
+| step_2 | 2.8 | 4.5 | 53 |
+| step_3 | 2.9 | 4.0 | 22 |
+| step_4 | 0.0 | 0.1 | 3.4 |
+| apply | 0.5 | 0.6 | 3.0 |
+| cut_append | 10.3 | 12.4 | 64 |
+| reply | 1.2 | 1.6 | 11.7 |
+| total | 37 | 46 | 319 |
+
+#### Phases of an epoch
+
+When half, 90% and the last of the machines had finished, since the first worker began the epoch. The first four figures are medians over 2013 epochs, and the others are means over the longest 1%. The mean epoch had 32 workers on 4.0 machines.
+
+| phase, ms | half | 90% | last | tail | longest 1%: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| begun | 1.0 | 1.4 | 2.5 | 0.7 | 3.8 | 5.3 | 10.9 |
+| step 1 sent | 2.6 | 3.3 | 5.5 | 1.9 | 9.1 | 12.9 | 22 |
+| step 1 delivered | 7.6 | 7.9 | 8.6 | 0.3 | 31 | 33 | 38 |
+| step 2 sent | 8.0 | 8.3 | 9.2 | 0.4 | 35 | 40 | 47 |
+| step 2 delivered | 10.5 | 10.7 | 11.6 | 0.5 | 52 | 53 | 57 |
+| step 3 sent | 10.7 | 11.0 | 12.1 | 0.7 | 53 | 56 | 62 |
+| step 3 delivered | 13.9 | 14.3 | 15.1 | 0.6 | 67 | 69 | 72 |
+| applied | 14.5 | 14.9 | 15.9 | 0.7 | 71 | 72 | 76 |
+| cut queued for the log | 14.7 | 15.1 | 16.3 | 0.8 | 71 | 73 | 78 |
+| cut read | 25 | 25 | 27 | 1.3 | 103 | 105 | 111 |
+
+#### What the owners' engine threads did
+
+Until 90% had sent each step or applied the epoch, and from then until the last had. Those tails were 39% of the time.
+
+| share of their time | up to 90% | in the tails |
+|---|--:|--:|
+| computing | 13.8% | 7.0% |
+| receiving frames, input and feeds | 3.2% | 2.4% |
+| sending frames and replies | 2.2% | 1.0% |
+| blocked: disk, page fault or lock | 0.3% | 0.2% |
+| runnable, but without a core | 5.5% | 5.0% |
+| waiting for its own machine to send | 17.0% | 18.3% |
+| waiting for another machine to send | 9.2% | 63% |
+| waiting for frames on the wire, and for their reader to wake | 42% | 1.4% |
+| waiting for its hub to hand them out, and to wake | 6.7% | 1.2% |
+| waiting for the next epoch | 0.0% | 0.0% |
+
+#### Why the last ones were last
+
+How far the last to send in a step was behind the mean, and what it had more of.
+
+| ms | mean step | worst 1% |
+|---|--:|--:|
+| it read the step before's frames later | 0.3 | 2.8 |
+| its busiest thread ran for longer | 0.3 | 2.0 |
+| a thread of its was blocked or had no core | 0.7 | 6.4 |
+| its threads slept for longer, or woke later | 0.3 | 1.6 |
+| **behind by** | 1.5 | 12.7 |
+
+#### Who was last
+
+Its work is the transactions and visits that it ran, against the mean owner's. Cores are stolen by its host, here while it was an owner.
+
+| name | owner in | last in | by, ms | its work | cores stolen |
+|---|--:|--:|--:|--:|--:|
+| worker-0 | 99% | 62% | 2.0 | 1.00 | 1.8 |
+| worker-3 | 99% | 15.0% | 0.8 | 1.00 | 0.3 |
+| worker-8 | 100% | 12.5% | 0.6 | 0.97 | 0.1 |
+| worker-6 | 99% | 9.6% | 0.6 | 1.03 | 0.1 |
+| worker-1 | 1.1% | 0.5% | 5.4 | 1.00 | 2.7 |
+| worker-2 | 1.1% | 0.4% | 7.6 | 1.00 | 3.1 |
+| worker-4 | 1.1% | 0.2% | 3.2 | 1.03 | 0.7 |
+| worker-10 | 0.0% | 0.0% |  |  |  |
+| worker-11 | 0.0% | 0.0% |  |  |  |
+| worker-5 | 0.0% | 0.0% |  |  |  |
+| worker-7 | 0.0% | 0.0% |  |  |  |
+| worker-9 | 0.0% | 0.0% |  |  |  |
+
+#### Views
+
+A pause lasts from the last epoch of one view to the first new epoch of the next.
+
+| view | from second | workers | machines | epochs | pause, ms | first epoch | median | longest | most cores stolen from an owner |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3 | 0.0 | 32 | 4 | 22 |  | 50 | 46 | 171 | 3.1 |
+| 4 | 1.2 | 32 | 4 | 1991 | 74 | 141 | 15.8 | 141 | 1.8 |
+
+#### The slowest moments
+
+The stretches whose p99 was furthest above the whole run's, and what happened while their calls were under way.
+
+| second | new views | p50, ms | p99 | longest epoch | longest wait for a cut | cores stolen: worst owner | log | gateways | load |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.0 to 0.2 |  | 303 | 465 | 123 | 45 | 2.7 | 1.0, 0.1, 0.0 | 0.1, 0.0, 2.2 | 0.7 |
+| 0.8 to 1.0 |  | 293 | 330 | 171 | 68 | 3.7 | 0.3, 0.1, 0.0 | 0.1, 0.0, 2.2 | 0.5 |
+| 1.0 to 1.3 | 4 | 393 | 477 | 171 | 70 | 3.0 | 0.1, 0.1, 0.0 | 0.1, 0.0, 2.2 | 0.3 |
+
+#### Machines
+
+Means over the load, for all of a machine's processes.
+
+| name | role | cores busy | cores stolen | disk busy | MB/s sent | TCP packets a second | resent |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| gateway-0 | gateway | 1.6 | 0.1 | 0.0% | 30 | 83697 | 3.6 |
+| gateway-1 | gateway | 1.6 | 0.0 | 0.0% | 29 | 83503 | 4.5 |
+| gateway-2 | gateway | 0.6 | 2.2 | 0.0% | 0.4 | 16102 | 30 |
+| load | load | 1.5 | 0.5 | 0.0% | 31 | 59996 | 0.1 |
+| log-0 | log | 0.7 | 0.5 | 22% | 0.2 | 10729 | 1.5 |
+| log-1 | log | 0.6 | 0.1 | 13.6% | 0.2 | 11335 | 1.8 |
+| log-2 | log | 1.8 | 0.1 | 32% | 64 | 126334 | 6.8 |
+| worker-0 | worker | 3.1 | 1.7 | 0.0% | 34 | 68019 | 6.5 |
+| worker-1 | worker | 1.3 | 1.0 | 0.0% | 6.5 | 22508 | 5.5 |
+| worker-2 | worker | 1.6 | 2.6 | 0.0% | 6.5 | 22116 | 10.4 |
+| worker-3 | worker | 2.6 | 0.3 | 0.0% | 34 | 67630 | 7.6 |
+| worker-4 | worker | 1.1 | 0.4 | 0.0% | 6.1 | 22322 | 4.0 |
+| worker-5 | worker | 1.3 | 0.5 | 0.0% | 5.5 | 20742 | 5.2 |
+| worker-6 | worker | 2.2 | 0.1 | 0.0% | 35 | 68844 | 6.5 |
+| worker-7 | worker | 1.4 | 2.0 | 0.0% | 5.1 | 20132 | 10.1 |
+| worker-8 | worker | 2.4 | 0.1 | 0.0% | 34 | 69734 | 5.1 |
+| worker-9 | worker | 1.1 | 0.3 | 0.0% | 4.8 | 20266 | 5.0 |
+| worker-10 | worker | 1.6 | 2.5 | 0.0% | 4.5 | 19315 | 6.4 |
+| worker-11 | worker | 1.6 | 2.8 | 0.0% | 4.7 | 19749 | 16.1 |
