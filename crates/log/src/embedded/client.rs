@@ -21,6 +21,7 @@ use super::appender::{Addition, Appender, RankedRecord};
 use super::filler::FillClient;
 use super::folder::Identity;
 use super::open_ahead::OpenAhead;
+use super::replica::not_leading;
 use super::stale_copy::SeenOffsets;
 use super::topics::{Replicas, TopicClient, TopicRequest};
 use super::wire::{self, Action, Connection, Remote, Request};
@@ -288,8 +289,11 @@ async fn begin_within<T: DeserializeOwned>(
             let pause = server.pause();
             let exchange = async {
                 let (mut connection, _) = wire::dial(server, request).await?;
-                let answer: Result<T, LogError> = connection.0.receive().await?;
-                Ok(answer.map(|answer| (answer, connection)))
+                match connection.0.receive::<Result<T, LogError>>().await? {
+                    // A leader that is handing over leaves the request to its heir.
+                    Err(error) if error == not_leading() => Err(error),
+                    answer => Ok(answer.map(|answer| (answer, connection))),
+                }
             };
             match exchange.await {
                 Err(LogError::Unavailable(_)) if !server.servers.borrow().replicas.is_empty() => {}

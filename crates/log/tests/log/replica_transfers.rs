@@ -19,7 +19,7 @@ fn leader(log: &dyn Log) -> Option<usize> {
     log.replicas().iter().position(|replica| replica.state == ReplicaState::Leader)
 }
 
-/// How many appends and publications fail until `fault` has ended, of many that are always under way.
+/// How many appends, publications and trims fail until `fault` has ended, of many that are always under way.
 async fn failures_during(log: &Arc<dyn Log>, fault: impl Future<Output = ()>) -> usize {
     let has_ended = CancellationToken::new();
     let (topics, event) = (log.topics(), [Message { group: 0, value: noise(100) }]);
@@ -28,6 +28,7 @@ async fn failures_during(log: &Arc<dyn Log>, fault: impl Future<Output = ()>) ->
         while !has_ended.is_cancelled() {
             failures += usize::from(match writer {
                 0 => topics.publish("sales", &event).await.is_err(),
+                1 | 2 => log.trim(Stream::Shard(1), 0).await.is_err(),
                 _ => log.append(Stream::Shard(0), noise(100)).await.is_err(),
             });
         }

@@ -7,6 +7,8 @@ use epochwright_log::{LogAddress, Message, Offset, Topics, connect, is_filler};
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
+use crate::bad_machine::eventually;
+
 pub(crate) fn message(number: u32, bytes: usize) -> Message {
     let value = format!("{}{number}", "0".repeat(bytes)).into();
     Message { group: number % 5, value }
@@ -66,10 +68,20 @@ pub(crate) async fn check(address: &LogAddress) {
     names.sort();
     assert_eq!(names, ["B", "a.b"]);
 
-    let mut follower = other.read("a.b", &ends);
-    assert_eq!(follower.next().await, Some(Ok(vec![])), "an idle reader hears of it");
+    // On a busy machine the lead may move to another replica, and only that may end a reader.
+    let term = || log.replicas().iter().map(|replica| replica.term).max();
+    let (mut follower, mut opened_in) = (other.read("a.b", &ends), term());
+    let mut next = async || loop {
+        match follower.next().await.unwrap() {
+            Ok(records) => return records,
+            Err(error) => eventually(&error.to_string(), async || term() > opened_in).await,
+        }
+        other.bounds("a.b").await.unwrap();
+        (follower, opened_in) = (other.read("a.b", &ends), term());
+    };
+    assert_eq!(next().await, [], "an idle reader hears of it");
     publish(topics, "a.b", &[message(3005, 1)]).await;
-    while follower.next().await.unwrap().unwrap().is_empty() {}
+    while next().await.is_empty() {}
 
     topics.trim("a.b", &ends).await.unwrap();
     assert_eq!(read_all(other, "a.b").await, [(0, vec![3005])].into());

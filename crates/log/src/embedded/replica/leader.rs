@@ -45,7 +45,7 @@ pub(super) struct Leader {
     bulk_room: Arc<Semaphore>,
 }
 
-pub(super) fn not_leading() -> LogError {
+pub(in crate::embedded) fn not_leading() -> LogError {
     LogError::unavailable("this replica does not lead the log")
 }
 

@@ -59,6 +59,7 @@ use self::command::{Index, Types};
 use self::guard::{Bar, Standing};
 use self::health::Health;
 use self::leader::Leader;
+pub(super) use self::leader::not_leading;
 pub(super) use self::peers::Hello;
 use self::peers::Peers;
 use self::round_trips::RoundTrips;
@@ -172,7 +173,7 @@ impl Replica {
         let ready =
             timeout(TUNING.replica.election_timeout.end / 2, leader.wait_for(Option::is_some));
         let leader = ready.await.ok().and_then(|leader| leader.ok()?.clone());
-        Ok(leader.ok_or_else(leader::not_leading)?)
+        Ok(leader.ok_or_else(not_leading)?)
     }
 
     pub(super) fn elections(&self) -> watch::Receiver<Option<Elected>> {
