@@ -53,7 +53,12 @@ pub fn node_process(log_file: &Path) -> Option<u32> {
 pub(crate) fn node_process_except(log_file: &Path, others: &[u32]) -> Option<u32> {
     let all = writers(log_file);
     let is_main = |pid: &u32| parent_of(*pid).is_some_and(|parent| !all.contains(&parent));
-    all.iter().copied().filter(|pid| !others.contains(pid)).find(is_main)
+    all.iter().copied().filter(|pid| !others.contains(pid) && !is_helper(*pid)).find(is_main)
+}
+
+/// A worker's helper outlives it for a moment, or for seconds if it is still loading the application.
+fn is_helper(pid: u32) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|words| words.ends_with(b"\0--helper\0"))
 }
 
 /// Waits for a process that has been killed, and is not a child of this one.
@@ -122,6 +127,20 @@ mod tests {
     use std::process::{Command, Stdio};
 
     use super::*;
+
+    #[test]
+    fn a_helper_that_is_left_over_is_not_taken_for_its_worker() {
+        for (last_word, is_node) in [("worker", true), ("--helper", false)] {
+            let log = tempfile::NamedTempFile::new().unwrap();
+            let mut shell = Command::new("sh");
+            shell.args(["-c", "echo; read line", last_word]).stderr(log.reopen().unwrap());
+            let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            let found = node_process(&log.path().canonicalize().unwrap());
+            assert_eq!(found == Some(child.id()), is_node);
+            child.wait().unwrap();
+        }
+    }
 
     #[test]
     fn waits_for_a_process_that_has_closed_its_files_but_not_yet_exited() {
