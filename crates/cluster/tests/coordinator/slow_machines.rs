@@ -134,6 +134,31 @@ fn a_worker_that_is_slow_only_under_load_returns_ever_more_rarely() {
 }
 
 #[test]
+fn slowness_that_wanders_is_soon_left_alone_but_slowness_that_stays_is_not() {
+    let mut rig = rig(9, 9);
+    let turn = |turn: usize| {
+        give(&mut rig, turn % 9..turn % 9 + 1, 0.5);
+        let views = rig.run(4000);
+        give(&mut rig, 0..9, 1.0);
+        views
+    };
+    let views = Vec::from_iter((0..30).map(turn));
+    assert_eq!((views[10..].iter().sum::<u64>(), rig.members().len()), (0, 9), "{views:?}");
+    give(&mut rig, 0..1, 0.5);
+    assert_eq!((rig.run(15_000), rig.members()), (1, Vec::from_iter(1..9)));
+}
+
+#[test]
+fn a_coordinator_that_cannot_hear_a_recovered_worker_does_not_leave_it_out_again() {
+    let mut rig = rig(4, 1);
+    give(&mut rig, 0..1, 0.35);
+    assert_eq!(rig.run(6000), 1);
+    give(&mut rig, 0..1, 1.0);
+    rig.separate(&[Node::Coordinator(1)], &[Node::Worker(0)]);
+    assert_eq!((rig.run(20_000), rig.members().len()), (1, 4));
+}
+
+#[test]
 fn nobody_is_left_out_if_many_are_slow_or_one_is_only_busy() {
     for slow in 3..=6 {
         let mut rig = rig(6, 6);

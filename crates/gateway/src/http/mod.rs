@@ -186,8 +186,8 @@ async fn accept_at_most(
         };
         connections.spawn_on(until_dismissed, thread);
     }
-    drop(listener);
     port.is_draining.store(true, Relaxed);
+    drop(listener);
     let limit = 2 * TUNING.http.delivery_check_interval + TUNING.replies.deadline;
     let _ = timeout(limit, async { while connections.join_next().await.is_some() {} }).await;
 }

@@ -133,7 +133,7 @@ fn coordinators_logs(cluster: &Cluster) -> String {
 fn removed_alive(cluster: &Cluster) -> Vec<String> {
     let logs = coordinators_logs(cluster);
     let handovers = logs.lines().filter_map(|line| line.split_once(": steps waited for "));
-    let words = handovers.flat_map(|(_, rest)| rest.split(' '));
+    let words = handovers.flat_map(|(_, rest)| rest.split([' ', ',']));
     words.map(String::from).chain(evicted_alive(cluster)).collect()
 }
 

@@ -134,6 +134,7 @@ fn check_profiles(client: &Client, round: usize, turn: usize) {
 
 /// Holds have timers and events. The sale has escrow, and deferred calls for its best seats.
 #[test]
+#[ignore = "slow: runs Ceph"]
 fn calls_reads_timers_events_and_checkpoints_go_on() {
     let (_dir, cluster) = start(&["--workers", "3", "--replicated"]);
     let client = Client::of(&cluster, 0);

@@ -1,4 +1,4 @@
-//! Watches and shared reads, as section 5 of the contract has them.
+//! Watches and shared reads, on real processes.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Lines};

@@ -108,10 +108,14 @@ fn others_commit_beside_a_slow_callee_and_a_slow_timer() {
     {
         let rig = start(3, "10m");
         let gate = Gate::new(&rig, "gate");
-        rig.client.attempt(&[gate.line("slow", key, function, args)]);
-        gate.await_helper();
-        commit_others(&rig, "other");
-        gate.open();
+        let (client, call) = (&rig.client, [gate.line("slow", key, function, args)]);
+        thread::scope(|scope| {
+            // A view forgets a deferred call, so it is sent until it has a reply.
+            scope.spawn(|| client.insist(&call));
+            gate.await_helper();
+            commit_others(&rig, "other");
+            gate.open();
+        });
         let passed = [
             json!({"id": "r", "entity": "gated", "key": "kfar", "function": "passed", "read": true}),
         ];
