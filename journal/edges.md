@@ -52,6 +52,21 @@ A write that gets 429 now waits a second and goes again, twice at most. A survey
 Each worker of `up` took the whole container's limit for its own. They now take equal shares of it, with one more for the other nodes.
 `up` passes the number of shares and not a limit, so that an operator's own `--memory-limit` or variable still decides. Without a cgroup's limit nothing has changed.
 
+## An independent check
+
+Someone else read these fixes, and tried them on real processes at e1c15aa3, once each. All held.
+
+| what | result |
+|---|---|
+| SIGTERM under calls, reads and batches of 2,000, over HTTP/1.1 and HTTP/2, with and without TLS, while the worker is frozen | Each got its replies. With a freeze of 9 s those were `retry`. |
+| The same, with events and watches open | The gateway exited after 5.2 to 6.3 s. Watches over HTTP/1.1 ended cleanly, and the other streams were cut. |
+| The log and then the coordinator move to another address under their names | Commits paused for 0.2 s at most, and for 3.5 s with lookups of 1.2 s. |
+| Keys with a session token are renewed by swapping a link, through half a file, and 13 s after the old ones expired | Checkpoints went on within 2 s. The logs had the cause, and no token. |
+| Gateways restart in turn behind nginx; 200 topics with 1,024 files | The longest of 1,864 deposits took 0.1 s. All events were read, and the worker rejoined. |
+
+Streams keep a gateway for 5 s or more with its port closed, so a lone gateway that is restarted in place is away for that long. Ending them at once would be better.
+A store whose address changes, and a container's memory, were only read.
+
 ## An idle cluster's bill: open
 
 32 idle workers make 71 requests a second, which cost $99 a month at S3's prices. The aim is $20 for 96.

@@ -44,5 +44,5 @@ So **on a crowded host only the pings tell it apart,** but a fifth of its sample
 
 ## The tests
 
-`slow_machines.rs` has the cases of the coordinators' `relief.rs` that still apply. Those about thirds, recalls and memory went with that code, since a handover moves no copy. The one about slowness that wanders went too: a handover should follow it.
+`slow_machines.rs` has the cases of the coordinators' `relief.rs` that still apply. Those about thirds, recalls and memory went with that code, since a handover moves no copy. [An independent check](test-time.md#the-tests-that-changed-with-handovers-and-helpers) brought two back, and lists what is less strict.
 The simulator's machine that loses half of its time now has room for standbys. The two tests on real processes keep their faults and limits.

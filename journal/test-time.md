@@ -163,3 +163,47 @@ Someone who wrote none of them read the changed Rust tests of the simulator, the
 
 Of 23,000 s of CPU time in the jobs, `packages` took 4,200 and the tutorial 1,700, nearly all to compile. `packages` only starts each program and makes a few calls, so it now builds without optimization, and neither builds line tables.
 The Python package shared little with the tests' build, since its features differ. It now builds beside that, in a folder of its own.
+
+## The tests that changed with handovers and helpers
+
+Someone who wrote none of them read every change to an existing test, transcript, simulator check and planted bug from 0bb6bafb to bd1f11f0.
+
+| change | as strict? |
+|---|---|
+| Larkspur's `zones.rs` | Yes. The fault and the limits are the same, and the worker must leave the steps and stay a member. |
+| Larkspur's `client.rs` | Yes. But it did not recognize a name with a comma behind it, so a handover could fail a test by chance. Fixed. |
+| The coordinators' `relief.rs`, now `slow_machines.rs` | Not quite. See below. |
+| Their `noisy_hosts.rs`, `zones.rs` and `standbys.rs` | The limits are the same, and the rigs now have standbys. `zones.rs` freezes a worker that it used to slow, since only an eviction still moves copies. |
+| The simulator's machine that loses half of its time | No, on purpose. It now has standbys, and a cluster without them keeps such a machine. |
+| The simulator's check of an epoch's time | It is narrower, with cause. The time must be recent only for the workers that give an epoch calls, or for all if it has an opening. Its other bounds are the same, and three planted bugs aim at this. |
+| The simulator's gateways | They route calls, so every seed has another schedule. No required count fell. The log now always counts as replicated there. |
+| Six transcripts | Yes. An empty epoch follows some calls, and one call goes to an extra reader. Results, refusals and fenced cuts are the same. |
+| The gateway's tests | Yes. The old ones have no view, and a wrapper asserts that each append is then one record in its own shard. |
+| The exchange's and the engine's tests | Yes. The first has eight steps instead of three, and the second's old seeds keep their workloads. |
+| Rogue's `bad_calls`, `poison`, `leaks` and three of `reads` | Their checks are the same, but they run with `--helpers 0`, which is not the default. |
+| Planted bugs | One went with the relief's thirds. The others moved with their code. |
+| The scripts of known bugs | K41's loop is now one that cannot be interrupted. K42 is only partly fixed, and has no script left. |
+
+Four cases of `relief.rs` were dropped or shortened although they still apply, so we ran them on handovers:
+
+| case | result |
+|---|---|
+| Slowness that wanders is soon left alone. | It passes, and is back. |
+| A coordinator that cannot hear a recovered worker does not leave it out again. | It passes, and is back. |
+| A machine that is slow only under load costs three views in 40 s. | It costs four. Its successor counts three in 38 s, for one worker. |
+| A machine returns in one view although its workers recover 3 s apart. | It fails, since a partial return waits only 2 s. |
+
+We left the last two, because a handover moves no copy and costs far less than the move that those limits were for. The survivors' shares may also differ by three partitions instead of one, since they follow the standbys.
+
+### What could have failed by chance
+
+These were found by reading. The first was then reproduced, and the one with Ceph failed in a full run.
+
+| test | cause | now |
+|---|---|---|
+| The log's tests that unwrap a trim, a roll or an erasure | A leader that was handing over refused those, and the client did not repeat a request that had an answer. On a busy machine the lead can move at any time after 5 s. | The client asks the heir. With trims among its writers, the test of SIGTERM needed 49 s for two clean rounds before, and about 1 s after. |
+| `replicated::conforms` | It follows a topic for a second, and took 6.6 s under load. A transfer ends such a reader, as `Topics::read` allows. | The reader is opened again, but only if the term has risen. |
+| Any that kills a worker by its process ID | A helper writes to its worker's log, and outlives it for a moment. `up` and the tests could take it for the worker. | Helpers are left out of that search. |
+| `handovers::calls_reads_timers_events_and_checkpoints_go_on` | It runs Ceph, but was among the quick tests. Those also run on the Python application, which cannot launch Ceph. | It is a slow test. |
+| `others_commit_beside_a_slow_callee_and_a_slow_timer` | It sent its call once, and a view forgets a deferred call. | It sends it until it has a reply. |
+| `a_gateway_that_is_told_to_stop_answers_the_call_that_it_has` | The gateway closed its port before it noted the drain. | It notes that first. |
