@@ -6,6 +6,8 @@ Each of these was merged without its changes. `git log --first-parent COMMIT` sh
 |---|---|---|
 | a7edb1ff | A variable that sets [the number of steps](three-steps.md). | For measuring. |
 | a2986bc5 | Three changes that [did not make a step cheaper](three-steps.md#what-did-not-make-a-step-cheaper), a switch for each, and their benchmark. | For measuring. |
+| 028294b8 | Switches for [the changes to the log](a-cut-through-the-log.md). | For measuring. |
+| b5656cd8, 045fffef | Switches for [the changes to the messages](messages.md), and spokes that do not read the control log. | For measuring. |
 | 0954c94b | A draft of handovers in place of the relief. | [Replaced](no-relief.md). |
 | b1b40853 | The crude handovers that [tested the premise](quiet-owners.md). | Replaced. |
 | fb34fbe1 | A switch for each change [on the way in and out](way-in-and-out.md). | For measuring. |
