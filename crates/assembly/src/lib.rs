@@ -143,6 +143,11 @@ impl Assembly {
             && self.refused.is_none_or(|refused| epoch < refused)
     }
 
+    /// Whether it has this cut's part with this number.
+    pub fn holds(&self, (cut, number): (CutName, u16)) -> bool {
+        cut.view == self.view && self.parts.contains_key(&(cut.epoch, number))
+    }
+
     /// Whether it has no part of a cut that it has yet to hand out, so that a new leader would lack nothing.
     pub fn is_between_cuts(&self) -> bool {
         self.parts.last_key_value().is_none_or(|((epoch, _), _)| *epoch <= self.handed_out)

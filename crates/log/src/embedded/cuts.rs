@@ -78,7 +78,13 @@ pub(super) async fn add_part(
     let (Cuts { assembly, turn, .. }, view) = (service.cuts(), part.cut.view);
     let (mut receipt, has_whole) = {
         let mut assembly = assembly.lock();
-        (Ok(assembly.put(part)), assembly.has_whole(view))
+        let (outputs, key) = (part.attachment.clone(), (part.cut, part.number));
+        let was_held = assembly.holds(key);
+        let (receipt, has_whole) = (assembly.put(part), assembly.has_whole(view));
+        if !has_whole && !was_held && assembly.holds(key) {
+            service.expect_outputs(&outputs);
+        }
+        (Ok(receipt), has_whole)
     };
     let (control, mut appends) = (Channel::Stream(Stream::Control), Vec::new());
     if has_whole {
@@ -91,7 +97,7 @@ pub(super) async fn add_part(
             let rank = if whole.is_work { Rank::Work } else { Rank::Essential };
             let record = attach(whole.record, &whole.attachment);
             let stored = match service.admit(rank, record.len(), read) {
-                Ok(()) => service.append(&control, vec![record]).await?,
+                Ok(()) => service.append_cut(record, &whole.attachment).await?,
                 Err(LogError::Refused(_)) => {
                     assembly.lock().refuse(whole.cut);
                     receipt = Ok(Receipt::Refused);

@@ -66,6 +66,14 @@ pub(super) trait Service: Send + Sync {
         records: Vec<Bytes>,
     ) -> Result<AppendedToShards, LogError>;
 
+    /// Tells of outputs whose cut lacks other parts.
+    fn expect_outputs(&self, _: &[Bytes]) {}
+
+    /// Appends a control record that ends with these outputs.
+    async fn append_cut(&self, record: Bytes, _outputs: &[Bytes]) -> Result<Appended, LogError> {
+        self.append(&Channel::Stream(Stream::Control), vec![record]).await
+    }
+
     /// Accounts for an append. Fails if the disks have no room for this rank, or the control log has been
     /// trimmed beyond what the sender has `read`.
     fn admit(&self, rank: Rank, bytes: usize, read: Offset) -> Result<(), LogError> {

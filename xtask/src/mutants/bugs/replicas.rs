@@ -12,10 +12,23 @@ const GUARD: &str = "log/src/embedded/replica/guard.rs";
 const APPENDER: &str = "log/src/embedded/appender.rs";
 const INTAKE: &str = "log/src/embedded/intake.rs";
 const TRANSFER: &str = "log/src/embedded/replica/transfer.rs";
+const AHEAD: &str = "log/src/embedded/replica/ahead.rs";
 const SEATS: &str = "log/src/embedded/replica/seats.rs";
 
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a cut names outputs that were never sent to this follower",
+        edits: &[(AHEAD, "held.take(*it).is_some()", "held.take(*it).is_some() || true")],
+    },
+    Mutant {
+        bug: "a follower stores a restored cut unchecked",
+        edits: &[(AHEAD, "xxh3_64(it) == checksum", "xxh3_64(it) == checksum || true")],
+    },
+    Mutant {
+        bug: "the outputs of abandoned cuts pile up in a follower",
+        edits: &[(AHEAD, "self.bytes > MAX_RECORD_BYTES ||", "self.bytes > 9 * MAX_RECORD_BYTES ||")],
+    },
     Mutant {
         bug: "a leader that hands over leaves the appends that it has taken unanswered",
         edits: &[(INTAKE, "while let Some(outcome) = outcomes.recv().await {", "while let Some(outcome) = outcomes.recv().await.filter(|_| !self.is_closed()) {")],

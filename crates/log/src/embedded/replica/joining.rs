@@ -52,8 +52,9 @@ impl Replica {
         }
         self.archive.replay().await?;
         let (peers, health) = (self.peers.clone(), self.health.clone());
-        let network =
-            Network { peers, archive: self.archive.clone(), health, alarm: self.alarm.clone() };
+        let (archive, alarm, ahead) =
+            (self.archive.clone(), self.alarm.clone(), self.ahead.clone());
+        let network = Network { peers, archive, health, alarm, ahead };
         let (number, config) = (self.peers.own as u64, Arc::new(config().validate()?));
         let raft = Raft::new(number, config, network, journal, self.archive.clone()).await?;
         Ok(self.raft.get_or_init(|| raft))

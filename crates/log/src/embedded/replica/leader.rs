@@ -257,6 +257,15 @@ impl Service for Leader {
         self.submit_any(Command::AppendToShards(shards, records)).await
     }
 
+    fn expect_outputs(&self, outputs: &[Bytes]) {
+        self.replica.ahead.expect(outputs);
+    }
+
+    async fn append_cut(&self, record: Bytes, outputs: &[Bytes]) -> Result<Appended, LogError> {
+        self.replica.ahead.complete(&record, outputs);
+        self.submit(Command::Append(Channel::Stream(Stream::Control), vec![record])).await
+    }
+
     fn read(
         self: Arc<Self>,
         channel: Channel,

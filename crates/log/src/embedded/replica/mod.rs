@@ -9,6 +9,7 @@
 //! - No replica forgets. The [guard] makes up for one that has, and the [witness] shows that one has not.
 //! - No two processes act as one member. The [seats] see to that when a replica is replaced.
 
+mod ahead;
 mod archive;
 mod catch_up;
 mod command;
@@ -54,6 +55,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use self::ahead::Ahead;
 use self::archive::Archive;
 use self::command::{Index, Types};
 use self::guard::{Bar, Standing};
@@ -80,6 +82,7 @@ pub(super) struct Replica {
     archive: Arc<Archive>,
     peers: Arc<Peers>,
     health: Arc<Health>,
+    ahead: Arc<Ahead>,
     /// Empty until the guard has admitted this replica.
     raft: OnceLock<Raft>,
     /// `None` once this replica is known to have all that it ever acknowledged.
@@ -132,6 +135,7 @@ impl Replica {
             archive,
             peers: Arc::new(peers),
             health,
+            ahead: Arc::default(),
             raft: OnceLock::new(),
             bar: Mutex::new((!(is_whole && knows_seats)).then(Bar::default)),
             is_rebuilding: rebuild::is_under_way(&settings.dir)?.into(),

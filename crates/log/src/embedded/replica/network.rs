@@ -17,8 +17,9 @@ use openraft::type_config::alias::SnapshotOf;
 use openraft::{EmptyNode, LogIdOptionExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
+use super::ahead::{Ahead, Held};
 use super::archive::Archive;
 use super::catch_up;
 use super::command::{LogId, Types, Vote};
@@ -27,7 +28,7 @@ use super::ledger::Summary;
 use super::peers::{PeerRequest, Peers, exchange};
 use crate::LogError;
 use crate::embedded::stale_copy::StaleCopyAlarm;
-use crate::embedded::wire::{Connection, Incoming, within};
+use crate::embedded::wire::{Connection, Incoming, Outgoing, within};
 use crate::tuning::TUNING;
 
 #[derive(Clone)]
@@ -36,6 +37,7 @@ pub(super) struct Network {
     pub(super) archive: Arc<Archive>,
     pub(super) health: Arc<Health>,
     pub(super) alarm: Arc<StaleCopyAlarm>,
+    pub(super) ahead: Arc<Ahead>,
 }
 
 pub(super) struct Peer {
@@ -109,7 +111,7 @@ impl RaftNetworkV2<Types> for Peer {
     /// Each direction carries options, and ends with `None`.
     fn stream_append<'s, S>(
         &'s mut self,
-        mut requests: S,
+        requests: S,
         option: RPCOption,
     ) -> BoxFuture<'s, Sent<BoxStream<'s, Sent<AppendResult<Types>>>>>
     where
@@ -119,7 +121,7 @@ impl RaftNetworkV2<Types> for Peer {
             return stream_append_sequential(self, requests, option);
         }
         Box::pin(async move {
-            let (incoming, mut outgoing) = self.begin(PeerRequest::Appends).await?;
+            let (incoming, outgoing) = self.begin(PeerRequest::Appends).await?;
             let awaited = Arc::new(Mutex::new(None));
             let archive = &self.network.archive;
             let answers = stream::try_unfold(
@@ -129,27 +131,7 @@ impl RaftNetworkV2<Types> for Peer {
                     Ok(answer.map(|answer| (answer.map_err(Into::into), (incoming, awaited))))
                 },
             );
-            let send = async move {
-                let mut sent = None;
-                while let Some(request) = requests.next().await {
-                    // Followers serve nobody, so news of a commit can wait for the next message.
-                    if sent.replace(request.last_log_id()) == Some(request.last_log_id()) {
-                        continue;
-                    }
-                    awaited.lock().get_or_insert_with(|| (None, Instant::now())).0 =
-                        request.last_log_id();
-                    let (last, began) = (request.last_log_id(), Instant::now());
-                    let has_backlog = last != archive.journal.newest().1;
-                    outgoing.send(&Some(request)).await?;
-                    let spacing = spacing(archive.journal.stages().recent_input_commit());
-                    if !has_backlog && let Some(left) = spacing.checked_sub(began.elapsed()) {
-                        let _ =
-                            timeout(left, archive.journal.await_urgent(last.next_index())).await;
-                    }
-                }
-                awaited.lock().get_or_insert_with(|| (None, Instant::now()));
-                outgoing.send(&None::<()>).await
-            };
+            let send = send_appends(&self.network, requests, outgoing, awaited);
             let failure = send.into_stream().filter_map(|sent| ready(sent.err().map(Err)));
             let both = stream::select(failure, answers);
             Ok(both
@@ -189,6 +171,46 @@ impl RaftNetworkV2<Types> for Peer {
             }
         }
     }
+}
+
+async fn send_appends(
+    Network { archive, ahead, .. }: &Network,
+    mut requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+    mut outgoing: Outgoing,
+    awaited: Arc<Awaited>,
+) -> Result<(), LogError> {
+    let (journal, mut held, mut sent) = (&archive.journal, Held::default(), None);
+    let (mut has_backlog, mut gather_until) = (true, None);
+    loop {
+        let next = async {
+            if let Some((until, last)) = gather_until.zip(sent) {
+                let _ = timeout_at(until, journal.await_urgent(Option::next_index(&last))).await;
+            }
+            requests.next().await
+        };
+        let request = tokio::select! {
+            biased;
+            request = next => request,
+            outputs = ahead.news_for(&mut held), if !has_backlog => {
+                within(TUNING.timeout, outgoing.send(&Some(outputs))).await?;
+                continue;
+            }
+        };
+        let Some(request) = request else { break };
+        let last = request.last_log_id();
+        // Followers serve nobody, so news of a commit can wait for the next message.
+        if sent.replace(last) == Some(last) {
+            continue;
+        }
+        has_backlog = last != journal.newest().1;
+        let spacing = spacing(journal.stages().recent_input_commit());
+        gather_until =
+            (!has_backlog && !spacing.is_zero()).then(|| (Instant::now() + spacing).into());
+        awaited.lock().get_or_insert_with(|| (None, Instant::now())).0 = last;
+        outgoing.send(&Some(ahead.shorten(request, &mut held))).await?;
+    }
+    awaited.lock().get_or_insert_with(|| (None, Instant::now()));
+    outgoing.send(&None::<()>).await
 }
 
 /// For how long input is gathered after a message to a follower, unless a cut comes first. A message costs the

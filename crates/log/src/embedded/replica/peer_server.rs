@@ -10,6 +10,7 @@ use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteResponse};
 use tokio::sync::watch;
 
+use super::ahead::Held;
 use super::archive::snapshot_of;
 use super::catch_up::{self, Step};
 use super::command::{Entry, Index, Types, weight_of};
@@ -118,13 +119,18 @@ async fn take_appends(
     // Raft's queues count requests, whatever their size. So the rest waits in the leader's journal.
     let (acknowledged, window) = watch::channel(Window::default());
     let requests = stream::unfold(
-        (incoming, acknowledged.clone(), window),
-        |(mut incoming, received, mut window)| async {
+        (incoming, Held::default(), acknowledged.clone(), window),
+        |(mut incoming, mut held, received, mut window)| async {
             window.wait_for(Window::has_room).await.ok()?;
-            let request =
-                incoming.receive::<Option<AppendEntriesRequest<Types>>>().await.ok()??;
+            let request = loop {
+                let restored = held.restore(incoming.receive::<Option<_>>().await.ok()??);
+                let failed = |error: &_| tracing::error!(%error, "the leader must send it again");
+                if let Some(request) = restored.inspect_err(failed).ok()? {
+                    break request;
+                }
+            };
             received.send_modify(|window| window.add(&request.entries));
-            Some((request, (incoming, received, window)))
+            Some((request, (incoming, held, received, window)))
         },
     );
     let requests = requests.inspect(move |request| replica.hear(request.vote));
