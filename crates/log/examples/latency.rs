@@ -65,16 +65,26 @@ struct Args {
 #[derive(Clone)]
 struct Delays {
     start: Instant,
+    by_second: Arc<Mutex<[Histogram<u64>; 2]>>,
     histogram: Arc<Mutex<Histogram<u64>>>,
 }
 
 impl Delays {
     fn new(start: Instant) -> Delays {
-        Delays { start, histogram: Arc::new(Mutex::new(Histogram::new(3).unwrap())) }
+        Delays {
+            start,
+            by_second: Arc::new(Mutex::new([3, 3].map(|it| Histogram::new(it).unwrap()))),
+            histogram: Arc::new(Mutex::new(Histogram::new(3).unwrap())),
+        }
     }
 
     fn record(&self, due: u64) {
         if due > WARM_UP.as_micros() as u64 {
+            let then = SystemTime::UNIX_EPOCH.elapsed().unwrap() - self.start.elapsed()
+                + Duration::from_micros(due);
+            self.by_second.lock()[then.as_secs() as usize % 2]
+                .record(self.start.elapsed().as_micros() as u64 - due)
+                .unwrap();
             self.histogram.lock().record(self.start.elapsed().as_micros() as u64 - due).unwrap();
         }
     }
@@ -88,7 +98,19 @@ impl Delays {
 
     fn summary(&self) -> String {
         let at = |quantile| self.histogram.lock().value_at_quantile(quantile) as f64 / 1000.0;
-        format!("{:.1} / {:.1} / {:.1}", at(0.5), at(0.99), at(1.0))
+        let halves = self
+            .by_second
+            .lock()
+            .each_ref()
+            .map(|it| [0.5, 0.9].map(|q| (it.value_at_quantile(q) / 10) as f64 / 100.0));
+        format!(
+            "{:.1} / {:.1} / {:.1} (p50, p90 on {:?} off {:?})",
+            at(0.5),
+            at(0.99),
+            at(1.0),
+            halves[0],
+            halves[1]
+        )
     }
 }
 

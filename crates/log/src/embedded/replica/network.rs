@@ -173,6 +173,15 @@ impl RaftNetworkV2<Types> for Peer {
     }
 }
 
+/// FLIP=NAME turns a change off in odd seconds, and OFF=NAME,NAME always.
+fn is_off(name: &str) -> bool {
+    static NAMES: std::sync::LazyLock<[String; 2]> = std::sync::LazyLock::new(|| {
+        ["FLIP", "OFF"].map(|it| std::env::var(it).unwrap_or_default())
+    });
+    let is_odd = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() % 2 == 1;
+    NAMES[1].contains(name) || is_odd && NAMES[0].contains(name)
+}
+
 async fn send_appends(
     Network { archive, ahead, .. }: &Network,
     mut requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
@@ -191,7 +200,7 @@ async fn send_appends(
         let request = tokio::select! {
             biased;
             request = next => request,
-            outputs = ahead.news_for(&mut held), if !has_backlog => {
+            outputs = ahead.news_for(&mut held), if !has_backlog && !is_off("ahead") => {
                 within(TUNING.timeout, outgoing.send(&Some(outputs))).await?;
                 continue;
             }
@@ -204,8 +213,8 @@ async fn send_appends(
         }
         has_backlog = last != journal.newest().1;
         let spacing = spacing(journal.stages().recent_input_commit());
-        gather_until =
-            (!has_backlog && !spacing.is_zero()).then(|| (Instant::now() + spacing).into());
+        gather_until = (!has_backlog && !spacing.is_zero() && !is_off("gather"))
+            .then(|| (Instant::now() + spacing).into());
         awaited.lock().get_or_insert_with(|| (None, Instant::now())).0 = last;
         outgoing.send(&Some(ahead.shorten(request, &mut held))).await?;
     }
