@@ -66,6 +66,8 @@ pub(super) enum Action {
     /// Any number of lists of shards and their records follow. Each is answered with those shards and the
     /// records' offsets, in order. The request's own stream does not matter.
     AppendToShards,
+    /// Answered with the stream's end, or a recent one. So is each `()` that follows.
+    Probe,
 }
 
 pub(super) type Bounds = Range<Offset>;

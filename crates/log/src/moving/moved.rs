@@ -138,6 +138,10 @@ impl Log for Moved {
         self.follow(Stream::Control, from, |from| self.log.read_attachments(from))
     }
 
+    async fn probe(&self) -> Result<Offset, LogError> {
+        Ok(self.log.probe().await? + self.first(Stream::Control))
+    }
+
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
         let (kept, first) = (self.log.bounds(stream).await?, self.first(stream));
         Ok(kept.start + first..kept.end + first)

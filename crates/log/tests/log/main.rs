@@ -7,6 +7,7 @@ mod embedded;
 mod embedded_process;
 mod erasure;
 mod moving;
+mod probes;
 mod replica_chaos;
 mod replica_congestion;
 mod replica_disks;
