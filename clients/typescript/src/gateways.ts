@@ -10,15 +10,15 @@ import { Uplink } from "./uplink.js";
 
 /** The gateways are compared once in this many requests at most, so that checks add little load. */
 const REQUESTS_PER_COMPARISON = 50;
-/** A slow gateway's checks take twice as long as most, and this many milliseconds more. */
+/** A slow gateway's checks are twice as late as most, and this many milliseconds more. */
 const SLOW_MARGIN = 1;
 
 interface Gateway {
   readonly url: string;
   heardAt: number;
   avoidUntil: number;
-  /** The mean time of its recent health checks. */
-  delay: number;
+  /** The mean square of how far its recent health checks were behind the quickest, so that one stall shows. */
+  square: number;
   isSlow: boolean;
   /** The running health check, which all late requests share. It gives true for "silent". */
   check?: Promise<boolean> | undefined;
@@ -60,7 +60,7 @@ export class Gateways {
       url: baseUrl(url),
       heardAt: 0,
       avoidUntil: 0,
-      delay: 0,
+      square: 0,
       isSlow: false,
     }));
     this.#headers = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
@@ -136,14 +136,18 @@ export class Gateways {
     const time = async (gateway: Gateway) => {
       const took = (await this.#isHealthy(gateway)) ? performance.now() - began : Infinity;
       // Times are capped, so that one outage is soon forgotten.
-      gateway.delay += (Math.min(took, TUNING.healthMargin) - gateway.delay) / 16;
+      return { gateway, took: Math.min(took, TUNING.healthMargin) };
     };
-    await Promise.all(this.#all.map(time));
-    const delays = this.#all.map((gateway) => gateway.delay).sort((a, b) => a - b);
-    const usual = delays[(delays.length - 1) >> 1] ?? 0;
+    const checks = await Promise.all(this.#all.map(time));
+    const quickest = Math.min(...checks.map(({ took }) => took));
+    for (const { gateway, took } of checks) {
+      gateway.square += ((took - quickest) ** 2 - gateway.square) / 8;
+    }
+    const squares = this.#all.map((gateway) => gateway.square).sort((a, b) => a - b);
+    const usual = Math.sqrt(squares[(squares.length - 1) >> 1] ?? 0);
     for (const gateway of this.#all) {
-      // A slow one must get well below the limit, or it would come and go.
-      gateway.isSlow = gateway.delay > 2 * usual + SLOW_MARGIN / (gateway.isSlow ? 2 : 1);
+      // A slow one must get as quick as most, or it would come and go.
+      gateway.isSlow = Math.sqrt(gateway.square) > (gateway.isSlow ? 1 : 2) * usual + SLOW_MARGIN;
     }
     this.#compareAt = performance.now() + TUNING.healthMargin;
   }

@@ -7,7 +7,7 @@
 //! gateways, and it gets no new ones until it answers. A slow network or a stalled client delays
 //! both probes, so no gateway is blamed.
 //!
-//! A busy client also times probes of all gateways now and then. One whose probes take much longer
+//! A busy client also times probes of all gateways now and then. One whose probes are much later
 //! than most is *slow*, and gets requests only if no other is usable. The requests' own times would
 //! not do: they depend on the calls, a refusal is quick, and a gateway that gets none would never be cleared.
 //!
@@ -17,7 +17,6 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::future::{join, join_all, select_all};
 use tokio::sync::{Notify, watch};
@@ -27,8 +26,8 @@ use crate::tuning::TUNING;
 
 /// The gateways are compared once in this many requests at most, so that probes add little load.
 const REQUESTS_PER_COMPARISON: u32 = 50;
-/// A slow gateway's probes take twice as long as most, and this much more. Less would not show in a call.
-const SLOW_MARGIN: Duration = Duration::from_millis(1);
+/// A slow gateway's probes are twice as late as most, and this many seconds more. Less would not show in a call.
+const SLOW_MARGIN: f64 = 0.001;
 
 /// Tracks which gateways are silent or slow. [`Client`](crate::Client) uses one internally. It is public
 /// for programs that make their own HTTP requests.
@@ -112,8 +111,9 @@ impl Liveness {
     }
 
     async fn compare<F: Future<Output = bool>>(&self, probe: &impl Fn(usize) -> F) {
-        // Means, since a machine that is short of CPU answers most probes at once, and a few very late.
-        let mut means = vec![Duration::ZERO; self.gateways.len()];
+        // A machine that is short of CPU answers most probes at once, and a few very late. So these are means
+        // of squares, in which one stall shows. A round's quickest probe has the client's own delay, and is deducted.
+        let mut squares = vec![0.0; self.gateways.len()];
         loop {
             self.is_comparison_due.notified().await;
             let began = Instant::now();
@@ -122,16 +122,18 @@ impl Liveness {
                 Ok(true) => began.elapsed().min(TUNING.probe_interval),
                 _ => TUNING.probe_interval,
             };
-            let times = join_all((0..means.len()).map(time)).await;
-            means.iter_mut().zip(times).for_each(|(mean, time)| *mean = (*mean * 15 + time) / 16);
-            let mut sorted = means.clone();
-            sorted.sort();
-            let limit = sorted[(sorted.len() - 1) / 2] * 2 + SLOW_MARGIN;
-            for (gateway, mean) in self.gateways.iter().zip(&means) {
-                // A slow one must get well below the limit, or it would come and go.
-                let limit =
-                    if gateway.is_slow.load(Relaxed) { limit - SLOW_MARGIN / 2 } else { limit };
-                gateway.is_slow.store(*mean > limit, Relaxed);
+            let times = join_all((0..squares.len()).map(time)).await;
+            let quickest = times.iter().copied().min().unwrap_or_default();
+            for (square, time) in squares.iter_mut().zip(times) {
+                *square += ((time - quickest).as_secs_f64().powi(2) - *square) / 8.0;
+            }
+            let mut sorted = squares.clone();
+            sorted.sort_by(f64::total_cmp);
+            let usual = sorted[(sorted.len() - 1) / 2].sqrt();
+            for (gateway, square) in self.gateways.iter().zip(&squares) {
+                // A slow one must get as quick as most, or it would come and go.
+                let factor = if gateway.is_slow.load(Relaxed) { 1.0 } else { 2.0 };
+                gateway.is_slow.store(square.sqrt() > factor * usual + SLOW_MARGIN, Relaxed);
             }
             sleep(TUNING.probe_interval).await;
         }
@@ -170,6 +172,8 @@ impl Liveness {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// How many milliseconds a request waits at gateway 0, up to ten seconds. `delay` gives the
@@ -224,6 +228,12 @@ mod tests {
         let delay =
             |gateway, now| if gateway == 1 && now < 5000 && now / 100 % 3 == 0 { 30 } else { 1 };
         assert_eq!(slow_ones(delay, 1).await.0, [[false, true, false], [false; 3]]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rare_stalls_count_however_far_away_the_gateways_are() {
+        let delay = |gateway, now| if gateway == 2 && now % 1000 < 150 { 30 } else { 10 };
+        assert_eq!(slow_ones(delay, 1).await.0, [[false, false, true]; 2]);
     }
 
     #[tokio::test(start_paused = true)]
