@@ -36,5 +36,6 @@ fn one_command_shows_where_the_time_goes_beside_the_limit() {
         ["begun", "step 1 sent", "step 1 delivered", "applied", "cut read"].map(first_figure);
     assert!(phases.is_sorted() && phases[0] < phases[4], "{tables}");
     assert!(tables.contains("The check passed."), "{tables}");
+    assert!(tables.contains("### The slowest moments"), "{tables}");
     assert_eq!(run(format!("measure report {dir}/recording")), tables);
 }

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Counters {
     /// Microseconds on the clock that the machine's traces use.
     pub(crate) at: u64,
+    /// The same moment on its wall clock.
+    pub(crate) unix_micros: u64,
     /// Seconds of CPU time.
     pub(crate) busy: f64,
     /// Seconds in which a core had work, but the machine's host ran something else.
@@ -21,6 +23,9 @@ pub(crate) struct Counters {
     pub(crate) disk: f64,
     /// Bytes sent by the most used interface other than loopback.
     pub(crate) sent: f64,
+    /// TCP's segments, in and out, and those that it has sent again.
+    pub(crate) packets: f64,
+    pub(crate) resent: f64,
 }
 
 impl Counters {
@@ -33,14 +38,33 @@ impl Counters {
         let interfaces = read_to_string("/proc/net/dev")?;
         let interfaces = interfaces.lines().filter_map(|line| line.split_once(':'));
         let interfaces = interfaces.filter(|(name, _)| name.trim() != "lo");
+        let snmp = read_to_string("/proc/net/snmp")?;
+        let tcp = |name| {
+            let mut lines = snmp.lines().filter(|line| line.starts_with("Tcp:"));
+            let place = lines.next().and_then(|it| it.split(' ').position(|it| it == name));
+            place
+                .and_then(|it| number(lines.next()?, it))
+                .context("/proc/net/snmp has an unknown form")
+        };
+        let micros = |clock| clock_gettime(clock).map(|it| Duration::from(it).as_micros() as u64);
         Ok(Self {
-            at: Duration::from(clock_gettime(ClockId::CLOCK_MONOTONIC)?).as_micros() as u64,
+            at: micros(ClockId::CLOCK_MONOTONIC)?,
+            unix_micros: micros(ClockId::CLOCK_REALTIME)?,
+            packets: tcp("InSegs")? + tcp("OutSegs")?,
+            resent: tcp("RetransSegs")?,
             busy: (cpu(1)? + cpu(2)? + cpu(3)? + cpu(6)? + cpu(7)?) / TICKS_A_SECOND,
             stolen: cpu(8)? / TICKS_A_SECOND,
             disk: disks.lines().filter_map(|line| number(line, 12)).fold(0.0, f64::max) / 1000.0,
             sent: interfaces.filter_map(|(_, line)| number(line, 8)).fold(0.0, f64::max),
         })
     }
+}
+
+/// The same time on the clock of the readings, from milliseconds on their machine's wall clock.
+pub(crate) fn on_own_clock(readings: &[Counters], unix_millis: &Range<f64>) -> Option<Range<u64>> {
+    let Counters { at, unix_micros, .. } = *readings.first()?;
+    let convert = |millis: f64| (millis * 1e3 - unix_micros as f64 + at as f64) as u64;
+    Some(convert(unix_millis.start)..convert(unix_millis.end))
 }
 
 /// How much a counter grew in a second, between the readings that enclose `time` most closely.

@@ -1,12 +1,14 @@
 //! The tables, in Markdown.
 
 use anyhow::Context;
+use serde::Deserialize;
 use serde_json::Value;
 
 use crate::analysis::{
-    Attempt, CAUSES, Lateness, Marks, TimeSpent, Timeline, USES, max, mean, min, quantile,
+    Attempt, CAUSES, Interval, Lateness, Marks, Moment, TimeSpent, Timeline, USES, max, mean, min,
+    quantile,
 };
-use crate::counters::{Counters, rate};
+use crate::counters::{Counters, on_own_clock, rate};
 use crate::recording::Recording;
 
 pub(crate) fn tables(recording: &Recording) -> anyhow::Result<String> {
@@ -17,6 +19,7 @@ pub(crate) fn tables(recording: &Recording) -> anyhow::Result<String> {
         let lateness = Lateness::of_each_step(&timeline);
         text += &(phases(&timeline) + &uses(&timeline) + &causes(&lateness));
         text += &(owners(&timeline, &lateness, recording) + &views(&timeline, recording));
+        text += &moments(&bench, &timeline, recording).unwrap_or_default();
     } else if !recording.traces.is_empty() {
         text += "\nThe workers' traces share no whole epoch.\n";
     }
@@ -245,6 +248,60 @@ fn views(timeline: &Timeline, recording: &Recording) -> String {
     table("Views", note, head, rows)
 }
 
+fn moments(bench: &Value, timeline: &Timeline, recording: &Recording) -> Option<String> {
+    const MOST: usize = 8;
+    let intervals = Vec::<Interval>::deserialize(&bench["timeline"]).ok()?;
+    let counters_of = |machine: usize| {
+        let only = recording.machines.values().next().filter(|_| timeline.is_one_machine);
+        only.or(recording.machines.get(&timeline.machines[machine])).map(|it| &it.counters)
+    };
+    let clock = counters_of(0)?;
+    let row = |Moment { due, p50_ms, p99_ms }| {
+        let unix = |seconds: f64| float(&bench["started_at_unix_ms"]) + seconds * 1e3;
+        let under_way = unix(due.start)..unix(due.end) + p50_ms;
+        let time = on_own_clock(clock, &under_way)?;
+        let attempts = Vec::from_iter(timeline.attempts.iter().filter(|it| {
+            let own = timeline.on_clock_of(0, it.began()..it.applied());
+            own.start < time.end && time.start < own.end
+        }));
+        let is_first = |it: &&&Attempt| {
+            timeline.attempts[0].view != it.view
+                && timeline.attempts.iter().find(|other| other.view == it.view).map(|it| it.epoch)
+                    == Some(it.epoch)
+        };
+        let views = Vec::from_iter(attempts.iter().filter(is_first).map(|it| it.view.to_string()));
+        let longest = |of: fn(&Attempt) -> f64| max(attempts.iter().map(|it| of(it)));
+        let stolen = |counters: &Vec<Counters>| {
+            on_own_clock(counters, &under_way).map(|time| rate(counters, time, |it| it.stolen))
+        };
+        let owners =
+            attempts.iter().flat_map(|it| it.machines.keys()).flat_map(|it| counters_of(*it));
+        let by_role = ["log", "gateway", "load"].map(|role| {
+            let machines = recording.machines.values().filter(|it| it.role == role);
+            let each = machines.flat_map(|it| stolen(&it.counters)).map(number);
+            Vec::from_iter(each).join(", ")
+        });
+        let figures = [
+            p50_ms,
+            p99_ms,
+            longest(|it| it.applied() - it.began()),
+            longest(|it| it.marks(|part| part.confirmed).half - it.applied()),
+            max(owners.flat_map(stolen)),
+        ];
+        let (views, by_role) = (views.join(", "), by_role.join(" | "));
+        Some(format!(
+            "{:.1} to {:.1} | {views} | {} | {by_role}",
+            due.start,
+            due.end,
+            numbers(figures)
+        ))
+    };
+    let moments = Moment::worst(&intervals, float(&bench["committed"]["p99_ms"]), MOST);
+    let note = "The stretches whose p99 was furthest above the whole run's, and what happened while their calls were under way.";
+    let head = "second | new views | p50, ms | p99 | longest epoch | longest wait for a cut | cores stolen: worst owner | log | gateways | load";
+    Some(table("The slowest moments", note, head, moments.into_iter().filter_map(row)))
+}
+
 fn machines(recording: &Recording) -> String {
     let mut machines = Vec::from_iter(&recording.machines);
     machines.sort_by_key(|(name, it)| (&it.role, name.len()));
@@ -255,13 +312,13 @@ fn machines(recording: &Recording) -> String {
             "{name} | {} | {cores} | {} | {}",
             machine.role,
             percent(rate(|it| it.disk)),
-            number(rate(|it| it.sent) / 1e6)
+            numbers([rate(|it| it.sent) / 1e6, rate(|it| it.packets), rate(|it| it.resent)])
         )
     });
     table(
         "Machines",
         "Means over the load, for all of a machine's processes.",
-        "name | role | cores busy | cores stolen | disk busy | MB/s sent",
+        "name | role | cores busy | cores stolen | disk busy | MB/s sent | TCP packets a second | resent",
         rows,
     )
 }

@@ -157,6 +157,9 @@ impl Run {
         let mut command = Command::new(&self.bench[0]);
         command.args(&self.bench[1..]).arg("--start-on-input");
         command.args([format!("--rate={}", self.rate), format!("--duration={}", self.duration)]);
+        if !self.bench.iter().any(|it| it.starts_with("--timeline")) {
+            command.arg("--timeline=100ms");
+        }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let spawned = command.spawn().with_context(|| format!("cannot run {}", self.bench[0]));
         let mut bench = Benchmark(spawned?);

@@ -6,6 +6,7 @@
 
 mod clocks;
 mod lateness;
+mod moments;
 #[cfg(test)]
 mod tests;
 mod thread;
@@ -13,6 +14,7 @@ mod timeline;
 mod waits;
 
 pub(crate) use lateness::{CAUSES, Lateness};
+pub(crate) use moments::{Interval, Moment};
 pub(crate) use timeline::{Attempt, Marks, Timeline};
 pub(crate) use waits::{TimeSpent, USES};
 
