@@ -53,7 +53,7 @@ pub use messages::feed::{FedOutput, FedParts, Feed, IndexedOutput, Subscription}
 pub use messages::handshake::Handshake;
 pub use messages::preview::{Preview, near_shards, shard_reader};
 pub use messages::read_batch::ReadBatch;
-pub use messages::timing::{EpochTimes, FunctionSpan, Timing, TimingFrame};
+pub use messages::timing::{EpochTimes, FunctionSpan, TakenRecord, Timing, TimingFrame};
 pub use messages::trace::{Stretch, Trace, TraceRecord, Work};
 pub use messages::worker_frame::WorkerFrame;
 pub use messages::worker_stats::{HotEntity, Recovery, StragglerSteps, WorkerStats};

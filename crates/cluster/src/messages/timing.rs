@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::Epoch;
+use epochwright_engine::{Epoch, GatewayId};
 use serde::{Deserialize, Serialize};
 
 /// A frame from a worker to a gateway. Its times are from the worker's monotonic clock.
@@ -22,6 +22,15 @@ pub enum Timing<T> {
     Replies(EpochTimes<T>),
     /// The functions of a traced call, in program order. They are held with the next frame of replies.
     Functions { ticket: u64, spans: Vec<FunctionSpan> },
+}
+
+/// A record of the input log that an epoch took. It names no moment, so that another worker can pass it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakenRecord {
+    pub gateway: GatewayId,
+    pub first_ticket: u64,
+    /// How long before the epoch began it had been read.
+    pub waited: Duration,
 }
 
 /// One function of a traced call, in the run that counted.

@@ -11,7 +11,7 @@ use epochwright_engine::{Engine, Epoch, SchemaHistory};
 use super::checkpoint::history::History;
 use super::checkpoint::keeper::Keeper;
 use super::{Effect, Now, Settings};
-use crate::{Cut, Member};
+use crate::{Cut, Member, TakenRecord};
 
 /// What stays the same for the life of a worker's process.
 #[derive(Clone, Debug)]
@@ -35,6 +35,8 @@ pub(super) struct Context {
     pub(super) engine: Engine,
     pub(super) keeper: Keeper,
     pub(super) effects: VecDeque<Effect>,
+    /// What the running epoch has taken here. That goes to the gateways with its replies.
+    pub(super) taken: Vec<TakenRecord>,
 }
 
 impl Context {
@@ -49,6 +51,7 @@ impl Context {
             engine,
             keeper: Keeper::default(),
             effects,
+            taken: Vec::new(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::{CallReport, Epoch, EpochStats, GatewayId};
+use epochwright_engine::{CallReport, Epoch, EpochStats};
 
 use crate::{Load, StepId, View, ViewNumber};
 
@@ -16,12 +16,6 @@ pub enum Observation {
     View(View),
     /// A new home view. It comes just before its first `View`.
     Home(View),
-    /// The epoch that is about to begin has taken a record of the input log.
-    Taken {
-        gateway: GatewayId,
-        first_ticket: u64,
-        read_at: Duration,
-    },
     /// An epoch began, for the first time or in a replay.
     Began {
         epoch: Epoch,

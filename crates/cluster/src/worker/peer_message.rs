@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::checkpoint::keeper::KeeperReport;
 use super::epoch::reply_route::ReplyFrames;
 use crate::control::encoding::parts::Label;
-use crate::{EpochAttempt, ViewNumber};
+use crate::{EpochAttempt, TakenRecord, ViewNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -26,8 +26,8 @@ pub(super) enum Payload {
     Reports { view: ViewNumber, reports: Vec<Report> },
     /// From a member that owns nothing, by its place in the home view, to worker 0.
     Kept { view: ViewNumber, from: WorkerIndex, report: KeeperReport },
-    /// From a spoke to its hub, after every epoch: its replies, if it has any.
-    Replies { attempt: EpochAttempt, frames: ReplyFrames },
+    /// From a spoke to its hub, after every epoch: its replies, if it has any, and the records that it took.
+    Replies { attempt: EpochAttempt, frames: ReplyFrames, taken: Vec<TakenRecord> },
 }
 
 /// What one member adds to one epoch's cut.

@@ -253,8 +253,7 @@ impl Metrics {
                 // Clear the series, or every former peer would keep one forever.
                 m.step_straggler_seconds.clear();
             }
-            Observation::Taken { .. }
-            | Observation::Home(_)
+            Observation::Home(_)
             | Observation::Began { .. }
             | Observation::Step { .. }
             | Observation::Calls(_) => {}

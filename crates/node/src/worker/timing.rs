@@ -7,10 +7,12 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Observation, PeerFrame};
-use epochwright_cluster::{EpochTimes, Hop, Member, StepId, Timing, TimingFrame, WorkerFrame};
+use epochwright_cluster::{
+    EpochTimes, Hop, Member, StepId, TakenRecord, Timing, TimingFrame, WorkerFrame,
+};
 use epochwright_engine::{Epoch, GatewayId, WorkerIndex};
 
-use super::gateways::{Frame, Gateways};
+use super::gateways::Frame;
 use crate::tuning::TUNING;
 
 /// The zero point of the monotonic clock that all of a worker's threads share.
@@ -22,35 +24,21 @@ pub(super) fn frame(timing: Timing<Duration>) -> Frame {
 
 #[derive(Default)]
 pub(super) struct EpochTimer {
-    /// The records of the epoch that is about to begin.
-    taken: BTreeMap<GatewayId, Vec<(u64, Duration)>>,
-    /// The gateways whose records the running epoch took.
-    senders: Vec<GatewayId>,
     /// The times of the running epoch, and of those that are not confirmed.
     times: Option<EpochTimes<Duration>>,
     ended: VecDeque<EpochTimes<Duration>>,
 }
 
 impl EpochTimer {
-    pub(super) fn record(&mut self, observation: &Observation, gateways: &Gateways) {
+    pub(super) fn record(&mut self, observation: &Observation) {
         match (observation, &mut self.times) {
-            (&Observation::Taken { gateway, first_ticket, read_at }, _) => {
-                self.taken.entry(gateway).or_default().push((first_ticket, read_at));
-            }
             (&Observation::Began { epoch, at, .. }, _) => {
-                self.senders = self.taken.keys().copied().collect();
-                let taken = std::mem::take(&mut self.taken).into_iter();
-                gateways.send_later(
-                    taken.map(|(to, records)| (to, frame(Timing::Taken { epoch, at, records }))),
-                );
                 self.times = Some(EpochTimes { epoch, began: at, steps: Vec::new(), applied: at });
             }
             (&Observation::Step { at, .. }, Some(times)) => times.steps.push(at),
             (Observation::Epoch { .. }, times) => {
                 let applied = ORIGIN.elapsed();
                 self.ended.extend(times.take().map(|it| EpochTimes { applied, ..it }));
-                // A gateway needs those frames before it releases the epoch's replies.
-                gateways.send_queued(self.senders.drain(..));
             }
             (Observation::Confirmed { .. }, _) => drop(self.ended.pop_front()),
             (Observation::View(_), _) => self.ended.clear(),
@@ -58,11 +46,25 @@ impl EpochTimer {
         }
     }
 
+    fn times_of(&self, epoch: Epoch) -> Option<EpochTimes<Duration>> {
+        let just_now = self.times.clone().map(|it| EpochTimes { applied: ORIGIN.elapsed(), ..it });
+        self.ended.iter().chain(&just_now).rfind(|times| times.epoch == epoch).cloned()
+    }
+
     /// The timing frame to send before the replies of `epoch`.
     pub(super) fn ended(&self, epoch: Epoch) -> Option<Frame> {
-        let just_now = self.times.clone().map(|it| EpochTimes { applied: ORIGIN.elapsed(), ..it });
-        let times = self.ended.iter().chain(&just_now).rfind(|times| times.epoch == epoch)?;
-        Some(frame(Timing::Replies(times.clone())))
+        Some(frame(Timing::Replies(self.times_of(epoch)?)))
+    }
+
+    /// The frames that tell gateways which of their records `epoch` took, here or at this hub's spokes.
+    pub(super) fn took(&self, epoch: Epoch, taken: &[TakenRecord]) -> Vec<(GatewayId, Frame)> {
+        let Some(EpochTimes { began: at, .. }) = self.times_of(epoch) else { return Vec::new() };
+        let mut records = BTreeMap::<_, Vec<_>>::new();
+        for &TakenRecord { gateway, first_ticket, waited } in taken {
+            records.entry(gateway).or_default().push((first_ticket, at.saturating_sub(waited)));
+        }
+        let frames = records.into_iter();
+        frames.map(|(to, records)| (to, frame(Timing::Taken { epoch, at, records }))).collect()
     }
 }
 

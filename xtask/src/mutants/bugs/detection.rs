@@ -34,6 +34,10 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/health/liveness.rs", "(condition.step > 0)", "false")],
     },
     Mutant {
+        bug: "every peer counts as one that no step waits for",
+        edits: &[("cluster/src/health/liveness.rs", "!view.members.contains(it);", "!view.members.contains(it) || true;")],
+    },
+    Mutant {
         bug: "one prober is enough for a quick eviction",
         edits: &[("cluster/src/coordinator/detector/probes.rs", "nth_back(1)", "nth_back(0)")],
     },

@@ -8,6 +8,7 @@
 //! and passes on at once whatever comes later. A gateway asks again for replies that never come.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use bytes::Bytes;
 use epochwright_engine::{CallReport, GatewayId, WorkerIndex};
@@ -15,7 +16,7 @@ use epochwright_engine::{CallReport, GatewayId, WorkerIndex};
 use super::read_queue::ReadQueue;
 use crate::worker::peer_message::{Payload, PeerMessage};
 use crate::worker::{Context, Effect};
-use crate::{EpochAttempt, Routes, View};
+use crate::{EpochAttempt, Routes, TakenRecord, View};
 
 /// A longer frame is worth a message of its own, and would keep the hub busy with copying.
 const MAX_GATHERED_BYTES: usize = 64 << 10;
@@ -28,6 +29,8 @@ pub struct Replies {
     pub frames: ReplyFrames,
     /// The calls that gateways trace. Their spans must be sent before the replies.
     pub traced: Vec<CallReport>,
+    /// Their gateways need these before they release the epoch's replies, whichever machine sends those.
+    pub taken: Vec<TakenRecord>,
 }
 
 pub(crate) struct ReplyRoute {
@@ -42,13 +45,15 @@ struct Gathered {
     /// How many workers' replies have been added.
     workers: usize,
     unsent: BTreeMap<GatewayId, Vec<u8>>,
+    taken: Vec<TakenRecord>,
     /// The gateways to which this worker sends replies of the epoch.
     gateways: BTreeSet<GatewayId>,
 }
 
 impl Gathered {
-    fn take_unsent(&mut self) -> ReplyFrames {
-        std::mem::take(&mut self.unsent).into_iter().map(|(to, it)| (to, it.into())).collect()
+    fn send(&mut self, cx: &mut Context, attempt: EpochAttempt) {
+        let frames = take(&mut self.unsent).into_iter().map(|(to, it)| (to, it.into())).collect();
+        reply(cx, Replies { attempt, frames, traced: Vec::new(), taken: take(&mut self.taken) });
     }
 }
 
@@ -83,33 +88,42 @@ impl ReplyRoute {
         });
         let gateways = direct.iter().map(|(gateway, _)| *gateway);
         self.unconfirmed.entry(attempt).or_default().gateways.extend(gateways);
-        reply(cx, attempt, direct, traced);
+        let taken = if is_alone { take(&mut cx.taken) } else { Vec::new() };
+        reply(cx, Replies { attempt, frames: direct, traced, taken });
+        let taken = take(&mut cx.taken);
         match self.hub {
             Some((to, incarnation)) => {
-                let payload = Payload::Replies { attempt, frames: gathered };
+                let payload = Payload::Replies { attempt, frames: gathered, taken };
                 cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
             }
-            None => self.gather(cx, attempt, gathered),
+            None => self.gather(cx, attempt, gathered, taken),
         }
     }
 
     /// Takes the replies of this hub or one of its spokes, for an epoch that it has yet to confirm.
-    pub(crate) fn gather(&mut self, cx: &mut Context, attempt: EpochAttempt, frames: ReplyFrames) {
+    pub(crate) fn gather(
+        &mut self,
+        cx: &mut Context,
+        attempt: EpochAttempt,
+        frames: ReplyFrames,
+        taken: Vec<TakenRecord>,
+    ) {
         let gathered = self.unconfirmed.entry(attempt).or_default();
+        gathered.taken.extend(taken);
         for (gateway, frame) in frames {
             gathered.gateways.insert(gateway);
             gathered.unsent.entry(gateway).or_default().extend_from_slice(&frame);
         }
         gathered.workers += 1;
         if gathered.workers > self.spokes {
-            reply(cx, attempt, gathered.take_unsent(), Vec::new());
+            gathered.send(cx, attempt);
         }
     }
 
     /// Call it once the attempt's cut is accepted.
     pub(crate) fn confirm(&mut self, cx: &mut Context, attempt: EpochAttempt) {
         let mut gathered = self.unconfirmed.remove(&attempt).expect("this worker ran the epoch");
-        reply(cx, attempt, gathered.take_unsent(), Vec::new());
+        gathered.send(cx, attempt);
         confirm(cx, attempt, gathered.gateways);
     }
 }
@@ -122,13 +136,13 @@ pub(crate) fn pass_on(
     is_accepted: bool,
 ) {
     let gateways = frames.iter().map(|(gateway, _)| *gateway).filter(|_| is_accepted).collect();
-    reply(cx, attempt, frames, Vec::new());
+    reply(cx, Replies { attempt, frames, traced: Vec::new(), taken: Vec::new() });
     confirm(cx, attempt, gateways);
 }
 
-fn reply(cx: &mut Context, attempt: EpochAttempt, frames: ReplyFrames, traced: Vec<CallReport>) {
-    if !frames.is_empty() {
-        cx.effects.push_back(Effect::Reply(Replies { attempt, frames, traced }));
+fn reply(cx: &mut Context, replies: Replies) {
+    if !(replies.frames.is_empty() && replies.taken.is_empty()) {
+        cx.effects.push_back(Effect::Reply(replies));
     }
 }
 
