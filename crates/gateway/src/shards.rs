@@ -11,8 +11,9 @@
 //! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
 //! Such a log also shares one fsync among all waiting appends. So they are spaced only enough that
 //! some shard is always idle. While all are healthy, an append is only made in that shard's name, and its calls are
-//! [divided](crate::routing) among several.
+//! [divided](crate::routing) among several. Each of its records costs messages, so they are then spaced further.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,8 @@ use crate::tuning::TUNING;
 /// Where a record is in the log, and when it was appended.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RecordLocation {
-    shard: u16,
+    /// The [reader](epochwright_cluster::Readers) that should take it.
+    reader: u16,
     offset: Offset,
     since: EpochInstant,
 }
@@ -56,8 +58,7 @@ struct Shard {
     unhealthy_at: Option<Instant>,
     /// When an append last failed, in a log with one queue.
     failed_at: Option<Instant>,
-    /// The offset after the last executed record, and when an epoch last took input from this
-    /// shard.
+    /// The offset after the last executed record, and when that last moved.
     end: Offset,
     advanced: EpochInstant,
     /// The offset after this gateway's last append, or `None` if there was none or it failed.
@@ -78,11 +79,15 @@ impl Shard {
 
 pub(crate) struct Shards {
     shards: Vec<Shard>,
+    /// When an epoch last took input from each reader.
+    gave: BTreeMap<u16, EpochInstant>,
     has_one_queue: bool,
     /// When the newest append that has succeeded began.
     newest_success: Instant,
     turn: usize,
     last_append: Instant,
+    /// How many records that append had.
+    last_records: usize,
     usual_latency: Duration,
     epoch: Epoch,
 }
@@ -101,10 +106,12 @@ impl Shards {
         let (shards, turn) = (shards.collect(), turn % usize::from(count));
         Self {
             shards,
+            gave: BTreeMap::new(),
             has_one_queue,
             newest_success: now,
             turn,
             last_append: now,
+            last_records: 1,
             usual_latency: Duration::ZERO,
             epoch: 0,
         }
@@ -122,7 +129,9 @@ impl Shards {
             true => ((self.count() as u32 * 3 / 4).max(2), TUNING.append.min_shared_spacing),
             false => (2, TUNING.append.min_spacing),
         };
-        let spacing = (self.usual_latency / parts).clamp(least, TUNING.append.max_spacing);
+        // Waiting grows with the spacing, and messages with the records divided by it. This keeps their sum least.
+        let spacing = (self.usual_latency / parts).mul_f64((self.last_records as f64).sqrt());
+        let spacing = spacing.clamp(least, TUNING.append.max_spacing);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
@@ -143,10 +152,17 @@ impl Shards {
         self.last_append = now;
     }
 
+    /// Notes that the append which has just begun has this many records.
+    pub(crate) fn divided(&mut self, records: usize) {
+        self.last_records = if epochwright_cluster::is_off("spacing") { 1 } else { records };
+    }
+
     /// Whether an append may have a record for every shard. Each would otherwise cost an fsync, or be
     /// held up by one shard that is in trouble.
     pub(crate) fn may_divide(&self, now: Instant) -> bool {
-        self.has_one_queue && self.are_healthy(now)
+        (self.has_one_queue || epochwright_cluster::is_off("lone"))
+            && self.are_healthy(now)
+            && !epochwright_cluster::is_off("routing")
     }
 
     fn are_healthy(&self, now: Instant) -> bool {
@@ -185,12 +201,17 @@ impl Shards {
             None => (state.unhealthy_at, state.appended) = (Some(now), None),
         }
         let since = EpochInstant { time: now, epoch: self.epoch };
-        let locate = |&(shard, offset): &(u16, Offset)| {
-            let appended = &mut self.shards[usize::from(shard)].appended;
+        let locate = |&(reader, offset): &(u16, Offset)| {
+            let appended = &mut self.read_by(reader).appended;
             *appended = Some(offset + 1).max(*appended);
-            RecordLocation { shard, offset, since }
+            RecordLocation { reader, offset, since }
         };
         (append.submissions, offsets.map(|offsets| offsets.iter().map(locate).collect()))
+    }
+
+    fn read_by(&mut self, reader: u16) -> &mut Shard {
+        let count = self.count();
+        &mut self.shards[usize::from(reader) % count]
     }
 
     fn stall(&self) -> Duration {
@@ -213,12 +234,14 @@ impl Shards {
 
     pub(crate) fn observe(&mut self, cut: &Cut, now: Instant) {
         self.epoch = cut.epoch;
-        for ((number, shard), end) in (0..).zip(&mut self.shards).zip(&cut.ends) {
-            // An epoch may have taken only a part of a record.
-            if shard.end != *end || cut.inputs.iter().any(|(gave, _)| *gave == number) {
-                (shard.end, shard.advanced) = (*end, EpochInstant { time: now, epoch: cut.epoch });
-            }
+        let moment = EpochInstant { time: now, epoch: cut.epoch };
+        for (shard, end) in
+            self.shards.iter_mut().zip(&cut.ends).filter(|(it, end)| it.end != **end)
+        {
+            (shard.end, shard.advanced) = (*end, moment);
         }
+        // An epoch may have taken only a part of a record.
+        self.gave.extend(cut.inputs.iter().map(|(reader, _)| (*reader, moment)));
     }
 
     /// Returns the status of an append. A shard that epochs are skipping is marked as unhealthy.
@@ -228,14 +251,15 @@ impl Shards {
     }
 
     fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
-        let shard = &mut self.shards[usize::from(place.shard)];
+        let (epoch, gave) = (self.epoch, self.gave.get(&place.reader).copied());
+        let shard = self.read_by(place.reader);
         let long_ago = |moment: EpochInstant| {
             now - moment.time >= TUNING.append.skipped_after
-                && self.epoch > moment.epoch + TUNING.append.epochs_under_way
+                && epoch > moment.epoch + TUNING.append.epochs_under_way
         };
         if place.offset < shard.end {
             RecordStatus::Executed
-        } else if long_ago(place.since) && long_ago(shard.advanced) {
+        } else if long_ago(place.since) && long_ago(shard.advanced) && gave.is_none_or(long_ago) {
             shard.unhealthy_at = Some(now);
             RecordStatus::Skipped
         } else {
@@ -289,6 +313,19 @@ mod tests {
             left
         };
         assert_eq!([false, true].map(|it| (records(it) + 5) / 10), [17, 50]);
+    }
+
+    #[test]
+    fn an_append_with_four_records_is_followed_after_twice_the_time() {
+        let now = Instant::now();
+        let mut shards = Shards::new(8, true, 0, now);
+        shards.usual_latency = Duration::from_millis(6);
+        shards.begin(0, Vec::new(), now);
+        let spacings = [1, 4].map(|records| {
+            shards.divided(records);
+            shards.spaced_until(now).unwrap() - now
+        });
+        assert_eq!(spacings, [1, 2].map(Duration::from_millis));
     }
 
     #[test]
