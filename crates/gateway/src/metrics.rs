@@ -179,6 +179,18 @@ fn register_log(registry: &mut Registry, replicas: &[ReplicaStatus]) {
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    type Labels = [(&'static str, String); 2];
+    let passes = Family::<Labels, Counter>::default();
+    let seconds = Family::<Labels, Counter<f64>>::default();
+    for (number, replica) in replicas.iter().enumerate() {
+        for (stage, (count, total)) in &replica.stages {
+            let labels = [("replica", number.to_string()), ("stage", stage.name().into())];
+            passes.get_or_create(&labels).inc_by(*count);
+            seconds.get_or_create(&labels).inc_by(total.as_secs_f64());
+        }
+    }
+    registry.register("stage_passes", "How often a replica has passed through a stage", passes);
+    registry.register("stage_seconds", "The time of all those passes", seconds);
 }
 
 #[cfg(test)]
@@ -193,7 +205,9 @@ mod tests {
         let backpressure = Backpressure::new(std::time::Instant::now());
         let events = Events::new(tokio::sync::watch::channel(Default::default()).1);
         let (address, state) = (String::new(), epochwright_log::ReplicaState::Leader);
-        let replica = ReplicaStatus { address, state, term: 1, entries: 2, unsynced_bytes: 0 };
+        let stages = [(epochwright_log::Stage::Disk, Default::default())].into();
+        let replica =
+            ReplicaStatus { address, state, term: 1, entries: 2, unsynced_bytes: 0, stages };
         let status = Status::of(&Default::default()).with_log(vec![replica]);
         let registry = metrics.registry(&backpressure, &events, &status);
         documented::assert_documented(&registry, "Gateway");

@@ -1,48 +1,66 @@
-//! Measures a log under the load of a sale. Latency runs from an append's scheduled time to its
-//! acknowledgement, and to its arrival at a reader.
+//! Measures a log under the load of a sale: gateways append input, machines send their parts of cuts, and all
+//! read. The defaults are those of 96 workers on twelve machines, four of them owners, at 250,000 calls a second.
 //!
 //!     cargo run --release -p epochwright-log --example latency -- embedded://A,B,C
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, Bytes};
 use clap::Parser;
-use epochwright_log::{Log, LogAddress, LogError, Stream, connect};
-use futures::StreamExt;
+use epochwright_log::{
+    CutName, Log, LogAddress, LogError, Offset, Pace, Part, Receipt, Record, Stream, connect,
+};
+use futures::future::{ready, try_join_all};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
-const WARM_UP: Duration = Duration::from_secs(3);
-const CONTROL_INTERVAL: Duration = Duration::from_micros(3333);
+const WARM_UP: Duration = Duration::from_secs(2);
 const TRIM_INTERVAL: Duration = Duration::from_secs(2);
-const CONTROL_BYTES: usize = 200;
+/// What each machine adds to the record that all readers get.
+const LABEL_BYTES: usize = 400;
+/// The last machine ends an epoch this much later than the first.
+const SKEW: Duration = Duration::from_millis(2);
 
 #[derive(Parser)]
 struct Args {
-    /// A log whose contents do not matter: it is trimmed afterwards
+    /// A log whose contents do not matter: it is trimmed
     log: LogAddress,
-    /// How many shards to use
-    #[arg(long, default_value_t = 8)]
-    shards: u16,
-    /// How many clients append to every shard
+    #[arg(long, default_value_t = 3)]
+    gateways: usize,
+    /// The time between one gateway's appends
+    #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
+    spacing: Duration,
+    /// To how many shards each of them goes
     #[arg(long, default_value_t = 1)]
-    writers: u32,
-    /// The time between one writer's batches for one shard
-    #[arg(long, default_value_t = 2)]
-    batch_ms: u64,
-    #[arg(long, default_value_t = 25.0)]
-    megabytes_per_second: f64,
+    shards_at_once: u16,
+    /// In MB/s, compressed
+    #[arg(long, default_value_t = 6.0)]
+    input: f64,
+    /// The same for outputs
+    #[arg(long, default_value_t = 14.0)]
+    outputs: f64,
+    #[arg(long, default_value = "20ms", value_parser = humantime::parse_duration)]
+    epoch: Duration,
+    /// How many machines send parts
+    #[arg(long, default_value_t = 4)]
+    owners: u16,
     #[arg(long, default_value_t = 12)]
-    control_readers: usize,
-    /// Append only input
+    hubs: usize,
+    #[arg(long, default_value_t = 84)]
+    spokes: usize,
+    /// Have hubs and spokes read as gateways do
     #[arg(long)]
-    no_cuts: bool,
-    #[arg(long, default_value_t = 15)]
+    one_pace: bool,
+    #[arg(long, default_value_t = 10)]
     seconds: u64,
 }
 
-/// Delays in microseconds, each with its scheduled time in microseconds since `start`.
+/// Delays from the times at which something was due, which are in microseconds since `start`.
 #[derive(Clone)]
 struct Delays {
     start: Instant,
@@ -54,11 +72,17 @@ impl Delays {
         Delays { start, histogram: Arc::new(Mutex::new(Histogram::new(3).unwrap())) }
     }
 
-    fn record(&self, scheduled: u64) {
-        if scheduled > WARM_UP.as_micros() as u64 {
-            let delay = self.start.elapsed().as_micros() as u64 - scheduled;
-            self.histogram.lock().record(delay).unwrap();
+    fn record(&self, due: u64) {
+        if due > WARM_UP.as_micros() as u64 {
+            self.histogram.lock().record(self.start.elapsed().as_micros() as u64 - due).unwrap();
         }
+    }
+
+    /// Records begin with the time at which they were due.
+    fn follow(&self, records: BoxStream<'static, Result<Record, LogError>>) {
+        let delays = self.clone();
+        let record = move |read: Result<Record, _>| delays.record(read.unwrap().bytes.get_u64());
+        tokio::spawn(records.map(record).for_each(ready));
     }
 
     fn summary(&self) -> String {
@@ -67,59 +91,57 @@ impl Delays {
     }
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 2)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let args = Args::parse();
-    let log = connect(&args.log).await?;
-    let shards: Vec<_> = (0..args.shards).map(Stream::Shard).collect();
-    time_first_uses(&*log).await?;
-    let start = Instant::now();
-    let end = WARM_UP + Duration::from_secs(args.seconds);
-    let [input_acks, input_reads, control_acks, control_reads] = [start; 4].map(Delays::new);
+    let args = Arc::new(Args::parse());
+    let clients = |count| try_join_all((0..count).map(|_| connect(&args.log)));
+    let (gateways, workers) =
+        (clients(args.gateways).await?, clients(args.hubs + args.spokes).await?);
+    let (log, start) = (gateways[0].clone(), Instant::now());
+    let [input_acks, input_reads, at_gateways, at_hubs, at_spokes] = [start; 5].map(Delays::new);
 
-    let controls = std::iter::repeat_n((Stream::Control, &control_reads), args.control_readers);
-    for (stream, delays) in shards.iter().map(|&shard| (shard, &input_reads)).chain(controls) {
-        let (records, delays) = (log.read(stream, log.bounds(stream).await?.end), delays.clone());
-        tokio::spawn(records.for_each(move |record| {
-            delays.record(record.unwrap().bytes.get_u64());
-            std::future::ready(())
-        }));
-    }
-
-    let interval = Duration::from_millis(args.batch_ms);
-    let batches_per_second =
-        f64::from(args.writers * u32::from(args.shards)) / interval.as_secs_f64();
-    let size = (args.megabytes_per_second * 1e6 / batches_per_second) as usize;
-    let control = vec![Stream::Control];
-    let cuts = || write(log.clone(), control, CONTROL_INTERVAL, CONTROL_BYTES, end, &control_acks);
-    let mut writers = Vec::from_iter((!args.no_cuts).then(cuts));
-    for &stream in shards.iter().chain([&Stream::Control]) {
+    for stream in (0..log.shards()).map(Stream::Shard) {
+        input_reads.follow(log.read(stream, log.bounds(stream).await?.end));
         tokio::spawn(keep_trimming(log.clone(), stream));
     }
-    for _ in 0..args.writers {
-        writers.push(write(
-            connect(&args.log).await?,
-            shards.clone(),
-            interval,
-            size,
-            end,
-            &input_acks,
-        ));
+    tokio::spawn(keep_trimming(log.clone(), Stream::Control));
+    let from = log.bounds(Stream::Control).await?.end;
+    gateways.iter().for_each(|it| at_gateways.follow(it.read(Stream::Control, from)));
+    for (number, worker) in workers.iter().enumerate() {
+        let (delays, pace) =
+            if number < args.hubs { (&at_hubs, Pace::Second) } else { (&at_spokes, Pace::Slow) };
+        delays.follow(worker.read_control(from, if args.one_pace { Pace::First } else { pace }));
     }
-    futures::future::try_join_all(writers).await?;
+
+    let inputs = gateways.into_iter().map(|log| {
+        let (args, acks) = (args.clone(), input_acks.clone());
+        spawn_blocking(move || append_input(&args, &*log, &acks))
+    });
+    let view = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    let parts = (0..args.owners).zip(workers).map(|(number, log)| {
+        let args = args.clone();
+        spawn_blocking(move || send_parts(&args, log, (view, number), from, start))
+    });
+    try_join_all(Vec::from_iter(inputs.chain(parts))).await?;
     tokio::time::sleep(Duration::from_secs(1)).await;
 
-    println!(
-        "p50 / p99 / max in ms.  input: ack {}, read {}.  control: ack {}, read {}",
-        input_acks.summary(),
-        input_reads.summary(),
-        control_acks.summary(),
-        control_reads.summary()
-    );
-    for stream in shards.into_iter().chain([Stream::Control]) {
-        log.trim(stream, log.bounds(stream).await?.end).await?;
+    println!("p50 / p99 / max in ms");
+    println!("input: acknowledged {}, read {}", input_acks.summary(), input_reads.summary());
+    let [at_gateways, at_hubs, at_spokes] =
+        [at_gateways, at_hubs, at_spokes].map(|it| it.summary());
+    println!("from the last part to gateways {at_gateways}, hubs {at_hubs}, spokes {at_spokes}");
+    for replica in log.replicas() {
+        let stages = replica.stages.iter().map(|(stage, (count, total))| {
+            format!("{} {count} x {:.2?}", stage.name(), *total / *count as u32)
+        });
+        println!(
+            "{:?} in term {}: {}",
+            replica.state,
+            replica.term,
+            Vec::from_iter(stages).join(", ")
+        );
     }
-    Ok(())
+    std::process::exit(0)
 }
 
 /// Trims as the workers do, a little behind the end.
@@ -127,52 +149,77 @@ async fn keep_trimming(log: Arc<dyn Log>, stream: Stream) -> Result<(), LogError
     loop {
         let end = log.bounds(stream).await?.end;
         tokio::time::sleep(TRIM_INTERVAL).await;
-        log.trim(stream, end).await?;
+        log.trim(stream, end).await.ok();
     }
 }
 
-/// Times what a recovery has to do: open readers, and make a new worker's first append.
-async fn time_first_uses(log: &dyn Log) -> Result<(), LogError> {
-    let start = Instant::now();
-    let offset = log.append(Stream::Control, "first".into()).await?;
-    println!("first append: {:.1?}", start.elapsed());
-    let mut delays = Vec::new();
-    for _ in 0..21 {
-        let start = Instant::now();
-        log.read(Stream::Control, offset).next().await.transpose()?;
-        delays.push(start.elapsed());
-    }
-    delays.sort();
-    println!("a new reader's first record: median {:.1?}, max {:.1?}", delays[10], delays[20]);
-    Ok(())
-}
-
-/// Appends a record to each stream every `interval`, whether or not the log keeps up.
-fn write(
-    log: Arc<dyn Log>,
-    streams: Vec<Stream>,
+/// Yields `early` before each multiple of `interval`, whether or not the log keeps up, with that time.
+fn ticks(
+    args: &Args,
+    start: Instant,
     interval: Duration,
-    size: usize,
-    end: Duration,
-    acks: &Delays,
-) -> tokio::task::JoinHandle<()> {
-    let acks = acks.clone();
-    tokio::task::spawn_blocking(move || {
-        let mut scheduled = acks.start.elapsed();
-        while scheduled < end {
-            std::thread::sleep(scheduled.saturating_sub(acks.start.elapsed()));
-            let micros = scheduled.as_micros() as u64;
-            for &stream in &streams {
-                let mut record = Vec::with_capacity(size);
-                record.put_u64(micros);
-                record.resize(size, b'x');
-                let (append, acks) = (log.append(stream, record.into()), acks.clone());
-                tokio::spawn(async move {
-                    append.await.unwrap();
-                    acks.record(micros);
-                });
-            }
-            scheduled += interval;
-        }
+    early: Duration,
+) -> impl Iterator<Item = u64> + use<> {
+    let end = WARM_UP + Duration::from_secs(args.seconds);
+    (1..).map(move |it| interval * it).take_while(move |due| *due < end).map(move |due| {
+        std::thread::sleep(due.saturating_sub(early + start.elapsed()));
+        due.as_micros() as u64
     })
+}
+
+fn noise(bytes: f64) -> Vec<u8> {
+    Vec::from_iter((0..bytes as usize).map(|_| rand::random::<u8>()))
+}
+
+fn append_input(args: &Args, log: &dyn Log, acks: &Delays) {
+    let records = args.gateways as f64 * f64::from(args.shards_at_once);
+    let calls = noise(args.input * 1e6 * args.spacing.as_secs_f64() / records);
+    // Gateways do not keep step.
+    let spacing = args.spacing.mul_f64(rand::random_range(0.98..1.02));
+    let mut shards = (0..log.shards()).cycle();
+    for due in ticks(args, acks.start, spacing, Duration::ZERO) {
+        let (record, acks) = (Bytes::from([&due.to_be_bytes(), &calls[..]].concat()), acks.clone());
+        let appended = log.append(Stream::Shard(shards.next().unwrap()), record);
+        tokio::spawn(appended.map(move |outcome| match outcome {
+            Ok(_) => acks.record(due),
+            Err(error) => eprintln!("{error}"),
+        }));
+    }
+}
+
+/// Like a hub, it sends all its parts again that are not in a cut yet, if the leader may lack one.
+fn send_parts(
+    args: &Args,
+    log: Arc<dyn Log>,
+    (view, number): (u64, u16),
+    from: Offset,
+    start: Instant,
+) {
+    let (read, accepted) = watch::channel(0);
+    tokio::spawn(log.read_control(from, Pace::Second).for_each(move |cut| {
+        let epoch = cut.unwrap().bytes.slice(8..).get_u64();
+        read.send_modify(|accepted| *accepted += u64::from(epoch == *accepted + 1));
+        ready(())
+    }));
+    let output = args.outputs * 1e6 * args.epoch.as_secs_f64() / f64::from(args.owners);
+    let (output, kept) = (Bytes::from(noise(output)), Arc::new(Mutex::new(Vec::<Part>::new())));
+    let early = SKEW * u32::from(number) / u32::from(args.owners);
+    for (epoch, due) in (1u64..).zip(ticks(args, start, args.epoch, early)) {
+        let record = [&due.to_be_bytes()[..], &epoch.to_be_bytes(), &[0; LABEL_BYTES]].concat();
+        let (cut, count, attachment) = (CutName { view, epoch }, args.owners, vec![output.clone()]);
+        let part =
+            Part { cut, number, count, record: record.into(), attachment, ..Part::default() };
+        let (log, accepted, read, kept) =
+            (log.clone(), accepted.clone(), accepted.clone(), kept.clone());
+        let send =
+            move |part| log.append_part(Part { accepted: *accepted.borrow(), ..part }, Offset::MAX);
+        kept.lock().retain(|it| it.cut.epoch > *read.borrow());
+        kept.lock().push(part.clone());
+        tokio::spawn(send(part).map(move |outcome| {
+            if !outcome.is_ok_and(|it| it.receipt == Receipt::Taken) {
+                kept.lock().retain(|it| it.cut.epoch > *read.borrow());
+                kept.lock().iter().for_each(|part| drop(send(part.clone())));
+            }
+        }));
+    }
 }

@@ -33,7 +33,7 @@ pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
 #[cfg(feature = "kafka")]
 pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
 pub use moving::{Filler, Move};
-pub use replica_status::{ReplicaState, ReplicaStatus};
+pub use replica_status::{ReplicaState, ReplicaStatus, Stage, StageTimes};
 pub use space::{Rank, Space};
 pub use topics::{
     DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,
@@ -108,6 +108,17 @@ pub struct PartOutcome {
     pub stored: Vec<(u64, Offset)>,
 }
 
+/// How soon a reader of the control log gets each record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// Calls wait for this reader.
+    First,
+    /// Right after those.
+    Second,
+    /// It has the records from elsewhere too. So it may get cuts up to 100 ms late, several at a time.
+    Slow,
+}
+
 /// A durable log. A record that was acknowledged, or that any reader saw, is never lost.
 #[async_trait]
 pub trait Log: Send + Sync {
@@ -161,6 +172,11 @@ pub trait Log: Send + Sync {
     /// Follows a stream without end, and waits through outages. The stream ends only after
     /// `Trimmed` or `Corrupt`. A reader that is not polled buffers a bounded amount.
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>>;
+
+    /// Like `read` of the control log, whose pace is [`Pace::First`].
+    fn read_control(&self, from: Offset, _: Pace) -> BoxStream<'static, Result<Record, LogError>> {
+        self.read(Stream::Control, from)
+    }
 
     /// A control record may be made by [`attach`], and `read` then leaves out its attachment. This is like `read`
     /// of the control log, with each record's attachment in its place. That may be empty.

@@ -1,5 +1,8 @@
 //! The state of the embedded log's replicas, for operators.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// One replica, as a client of the log sees it. The numbers are 0 if it is unreachable.
@@ -13,6 +16,34 @@ pub struct ReplicaStatus {
     pub entries: u64,
     /// How much waits for its disk.
     pub unsynced_bytes: u64,
+    #[serde(skip)]
+    pub stages: StageTimes,
+}
+
+/// How often a replica has passed through each stage since it started, and for how long in all.
+pub type StageTimes = BTreeMap<Stage, (u64, Duration)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// On the leader, from having all of a control record until it is committed.
+    ControlCommit,
+    /// The same for input and events.
+    InputCommit,
+    /// Entries wait for the write that is under way.
+    DiskWait,
+    /// One write and its sync.
+    Disk,
+}
+
+impl Stage {
+    pub fn name(self) -> &'static str {
+        match self {
+            Stage::ControlCommit => "control_commit",
+            Stage::InputCommit => "input_commit",
+            Stage::DiskWait => "disk_wait",
+            Stage::Disk => "disk",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,8 @@ pub(crate) struct EmbeddedTuning {
     /// The pause between a client's attempts to reach the server. It adds to the downtime of a
     /// restart.
     pub(crate) reconnect_pause: Duration,
+    /// The longest that a slow reader of the control log waits for a cut.
+    pub(crate) slow_read_pause: Duration,
     /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
     /// number.
     pub(crate) append_overhead_bytes: usize,
@@ -138,6 +140,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     embedded: EmbeddedTuning {
         heartbeat: Duration::from_secs(1),
         reconnect_pause: Duration::from_millis(50),
+        slow_read_pause: Duration::from_millis(100),
         append_overhead_bytes: 256,
         compression_level: 1,
         min_packed_bytes: 1024,

@@ -1,7 +1,7 @@
 //! Relays control records, so that each machine needs only one fast reader of the control log.
 //!
-//! Every fetch of a cut loads one broker, and competes on the network with the next epoch's frames.
-//! So a hub forwards every record that it reads to its spokes, which then poll the log only slowly.
+//! Every copy of a cut takes the time of the log's leader, while gateways wait for theirs.
+//! So a hub forwards every record that it reads to its spokes, which then get cuts from the log only slowly.
 //!
 //! Fencing still works. The record at an offset never changes, so it does not matter who delivers
 //! it. A worker takes records only in the order of their offsets, and decides for itself which are

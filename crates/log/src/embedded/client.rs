@@ -28,8 +28,8 @@ use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
 use crate::{
-    Filler, Log, LogError, MAX_RECORD_BYTES, Offset, PartOutcome, Rank, Record, ReplicaStatus,
-    Space, Stream, Topics,
+    Filler, Log, LogError, MAX_RECORD_BYTES, Offset, Pace, PartOutcome, Rank, Record,
+    ReplicaStatus, Space, Stream, Topics,
 };
 
 struct Client {
@@ -66,7 +66,7 @@ impl Client {
         &self,
         stream: Stream,
         from: Offset,
-        action: fn(Offset) -> Action,
+        action: impl Fn(Offset) -> Action + Send + 'static,
     ) -> BoxStream<'static, Result<Record, LogError>> {
         let (mut feed, records) = Feed::open(stream, from);
         let (server, identity) = (self.server.clone(), self.identity);
@@ -147,7 +147,15 @@ impl Log for Client {
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        self.open_reader(stream, from, |from| Action::Read { from })
+        self.open_reader(stream, from, |from| Action::Read { from, pace: Pace::First })
+    }
+
+    fn read_control(
+        &self,
+        from: Offset,
+        pace: Pace,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        self.open_reader(Stream::Control, from, move |from| Action::Read { from, pace })
     }
 
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {

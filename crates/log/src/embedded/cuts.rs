@@ -6,6 +6,7 @@ use epochwright_assembly::{Assembly, CutName, Part, Receipt};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::service::{Appended, Channel, Service};
 use crate::{
@@ -17,6 +18,8 @@ pub(super) struct Cuts {
     assembly: Arc<Mutex<Assembly>>,
     /// Held while cuts are queued, which keeps them in order.
     turn: tokio::sync::Mutex<()>,
+    /// Changes when a control record that is no cut has been stored, such as a view that evicts a hub.
+    pub(super) other_records: watch::Sender<()>,
 }
 
 /// A cut on its way to the disk. Unless it is known to have arrived, the next part has it appended again.
@@ -46,7 +49,11 @@ impl Drop for Appending {
 impl Default for Cuts {
     fn default() -> Self {
         let assembly = Assembly::new(MAX_RECORD_BYTES - ATTACHMENT_HEADER_BYTES);
-        Cuts { assembly: Arc::new(assembly.into()), turn: ().into() }
+        Cuts {
+            assembly: Arc::new(assembly.into()),
+            turn: ().into(),
+            other_records: watch::Sender::new(()),
+        }
     }
 }
 
@@ -57,7 +64,7 @@ pub(super) async fn add_part(
     part: Part,
     read: Offset,
 ) -> Result<BoxFuture<'static, Result<PartOutcome, LogError>>, LogError> {
-    let (Cuts { assembly, turn }, view) = (service.cuts(), part.cut.view);
+    let (Cuts { assembly, turn, .. }, view) = (service.cuts(), part.cut.view);
     let (mut receipt, has_whole) = {
         let mut assembly = assembly.lock();
         (Ok(assembly.put(part)), assembly.has_whole(view))

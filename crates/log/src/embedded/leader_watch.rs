@@ -24,7 +24,7 @@ use super::folder::Identity;
 use super::replica::REPLICAS;
 use super::wire::{self, Request, within};
 use crate::tuning::TUNING;
-use crate::{LogError, ReplicaState, ReplicaStatus};
+use crate::{LogError, ReplicaState, ReplicaStatus, StageTimes};
 
 /// A term, and the number of its leader. A later election compares as greater.
 pub(super) type Elected = (u64, usize);
@@ -41,6 +41,7 @@ pub(super) struct Report {
     pub(super) in_sync: [bool; REPLICAS],
     pub(super) entries: u64,
     pub(super) unsynced_bytes: u64,
+    pub(super) stages: StageTimes,
     pub(super) hears_leader: bool,
 }
 
@@ -184,6 +185,7 @@ fn statuses(reports: &Reports, best: &Report) -> Vec<ReplicaStatus> {
             term: report.and_then(|report| report.elected).map_or(0, |(term, _)| term),
             entries: report.map_or(0, |report| report.entries),
             unsynced_bytes: report.map_or(0, |report| report.unsynced_bytes),
+            stages: report.map(|report| report.stages.clone()).unwrap_or_default(),
         }
     };
     best.addresses.iter().zip(best.in_sync).map(status).collect()
@@ -251,6 +253,7 @@ fn only_a_client_that_misses_nothing_but_the_leader_asks_for_another() {
         in_sync: Default::default(),
         entries: 0,
         unsynced_bytes: 0,
+        stages: Default::default(),
         hears_leader,
     };
     let (mut doubt, mut reports) = (Doubt::new(), Reports::new());

@@ -90,7 +90,7 @@ impl Service for Lone {
         channel: Channel,
         from: Offset,
         form: Form,
-    ) -> BoxStream<'static, Result<Bytes, LogError>> {
+    ) -> BoxStream<'static, Result<(Bytes, Offset), LogError>> {
         let open = async move {
             let start = (self.store.existing(&channel).await?, self, channel, from);
             Ok(stream::try_unfold(start, move |(writer, lone, channel, from)| async move {
@@ -100,7 +100,7 @@ impl Service for Lone {
                     }
                     (read, _) => read?,
                 };
-                Ok(Some((frames, (writer, lone, channel, next))))
+                Ok(Some(((frames, next), (writer, lone, channel, next))))
             }))
         };
         stream::once(open).try_flatten().boxed()
@@ -110,8 +110,8 @@ impl Service for Lone {
         self.store.bounds(channel).await
     }
 
-    fn control_start(&self) -> Result<Offset, LogError> {
-        Ok(self.store.streams[&Stream::Control].bounds().start)
+    fn control_bounds(&self) -> Result<Bounds, LogError> {
+        Ok(self.store.streams[&Stream::Control].bounds())
     }
 
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {

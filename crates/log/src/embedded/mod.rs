@@ -19,6 +19,7 @@
 mod appender;
 mod client;
 mod cuts;
+mod delivery;
 mod end_note;
 mod filler;
 mod folder;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_link::Links;
-use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
@@ -14,15 +14,16 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 
 use super::cuts::add_part;
+use super::delivery::send_records;
 use super::folder::Identity;
 use super::lone::Lone;
 use super::replica::Replica;
 use super::service::{Channel, Form, Service};
 use super::stale_copy::{Ends, StaleCopyAlarm};
 use super::topics::TopicRequest;
-use super::wire::{self, Action, Connection, Outgoing, Request, within};
+use super::wire::{self, Action, Connection, Request, within};
 use crate::tuning::TUNING;
-use crate::{LogError, Offset, Rank, Stream};
+use crate::{LogError, Offset, Pace, Rank, Stream};
 
 pub(super) enum Backend {
     Lone(Arc<Lone>),
@@ -186,7 +187,8 @@ impl Requests {
                 }
             }
             TopicRequest::Read(topic, from) => {
-                send_records(service, Channel::topic(topic)?, from, Form::Whole, outgoing).await
+                let manner = (Form::Whole, Pace::First);
+                send_records(service, Channel::topic(topic)?, from, manner, outgoing).await
             }
             TopicRequest::Bounds(topic) => {
                 outgoing.answer(service.bounds(&Channel::topic(topic)?).await).await
@@ -222,8 +224,15 @@ async fn act(
     let (channel, outgoing) = (Channel::Stream(stream), &mut connection.1);
     match action {
         Action::Append => {
-            let append =
-                |(rank, read, record)| service.append_as(rank, &channel, vec![record], read);
+            let news = (stream == Stream::Control).then(|| &service.cuts().other_records);
+            let (service, channel) = (&service, &channel);
+            let append = |(rank, read, record)| async move {
+                let stored = service.append_as(rank, channel, vec![record], read).await?;
+                let news = news.cloned();
+                Ok(stored
+                    .inspect_ok(move |_| news.iter().for_each(|it| it.send_replace(())))
+                    .boxed())
+            };
             take_appends(connection, append).await
         }
         Action::AppendToShards => {
@@ -232,10 +241,13 @@ async fn act(
         Action::AppendParts => {
             take_appends(connection, |(part, read)| add_part(&*service, part, read)).await
         }
-        Action::Read { from } | Action::ReadWhole { from } => {
-            let is_bare = stream == Stream::Control && matches!(action, Action::Read { .. });
-            let form = if is_bare { Form::Bare } else { Form::Whole };
-            let error = send_records(service, channel, from, form, outgoing).await;
+        Action::Read { from, .. } | Action::ReadWhole { from } => {
+            let manner = match (stream, action) {
+                (Stream::Control, Action::Read { pace, .. }) => (Form::Bare, pace),
+                (Stream::Control, _) => (Form::Whole, Pace::Second),
+                (Stream::Shard(_), _) => (Form::Whole, Pace::First),
+            };
+            let error = send_records(service, channel, from, manner, outgoing).await;
             outgoing.answer(error).await
         }
         Action::Bounds => {
@@ -296,19 +308,4 @@ where
         Ok(())
     };
     tokio::try_join!(receive, acknowledge).map(drop)
-}
-
-async fn send_records(
-    service: Arc<dyn Service>,
-    channel: Channel,
-    from: Offset,
-    form: Form,
-    outgoing: &mut Outgoing,
-) -> Result<(), LogError> {
-    let mut batches = service.read(channel, from, form);
-    loop {
-        let batch = timeout(TUNING.embedded.heartbeat, batches.next()).await;
-        let Some(frames) = batch.unwrap_or(Some(Ok(Bytes::new()))) else { return Ok(()) };
-        outgoing.answer(Ok(frames?)).await?;
-    }
 }

@@ -66,7 +66,7 @@ pub(super) trait Service: Send + Sync {
     /// Accounts for an append. Fails if the disks have no room for this rank, or the control log has been
     /// trimmed beyond what the sender has `read`.
     fn admit(&self, rank: Rank, bytes: usize, read: Offset) -> Result<(), LogError> {
-        match read < self.control_start()? {
+        match read < self.control_bounds()?.start {
             true => Err(LogError::unavailable("this worker may have been evicted")),
             false => self.room().take(rank, bytes as u64),
         }
@@ -86,18 +86,18 @@ pub(super) trait Service: Send + Sync {
         }
     }
 
-    /// Batches of frames, without end.
+    /// Batches of frames, each with the offset after it, without end.
     fn read(
         self: Arc<Self>,
         channel: Channel,
         from: Offset,
         form: Form,
-    ) -> BoxStream<'static, Result<Bytes, LogError>>;
+    ) -> BoxStream<'static, Result<(Bytes, Offset), LogError>>;
 
     async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError>;
 
-    /// How far the control log has been trimmed, as far as this run knows.
-    fn control_start(&self) -> Result<Offset, LogError>;
+    /// Those of the control log, as far as this run knows.
+    fn control_bounds(&self) -> Result<Bounds, LogError>;
 
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError>;
 

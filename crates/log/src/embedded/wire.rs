@@ -21,7 +21,7 @@ use super::service::Channel;
 use super::stale_copy::{Ends, Run, SeenOffsets};
 use super::topics::TopicRequest;
 use crate::tuning::TUNING;
-use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
+use crate::{LogError, MAX_RECORD_BYTES, Offset, Pace, Stream};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -49,7 +49,7 @@ pub(super) enum Action {
     /// Each is answered with its offset, in order.
     Append,
     /// Answered with batches of frames, without end.
-    Read { from: Offset },
+    Read { from: Offset, pace: Pace },
     /// Answered with [`Bounds`].
     Bounds,
     /// Answered with `()`.

@@ -134,6 +134,14 @@ impl Log for Moved {
         self.follow(stream, from, |from| self.log.read(stream, from))
     }
 
+    fn read_control(
+        &self,
+        from: Offset,
+        pace: crate::Pace,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        self.follow(Stream::Control, from, |from| self.log.read_control(from, pace))
+    }
+
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         self.follow(Stream::Control, from, |from| self.log.read_attachments(from))
     }

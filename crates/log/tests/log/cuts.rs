@@ -1,11 +1,12 @@
 //! Cuts that the log completes from their parts.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwright_log::embedded::Server;
 use epochwright_log::{
-    CutName, Log, LogAddress, LogError, MAX_RECORD_BYTES, Offset, Part, Receipt, Stream, connect,
+    CutName, Log, LogAddress, LogError, MAX_RECORD_BYTES, Offset, Pace, Part, Receipt, Stream,
+    connect,
 };
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -89,6 +90,40 @@ async fn a_lone_log_completes_cuts() {
 #[tokio::test]
 async fn replicas_complete_cuts() {
     check(&Replicas::start().await.address()).await;
+}
+
+#[tokio::test]
+async fn a_slow_reader_waits_for_cuts_but_not_for_other_records() {
+    const LEAST_PAUSE: Duration = Duration::from_millis(80);
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start("127.0.0.1:0", folder.path(), 1).await.unwrap();
+    let log = connect(&server.address()).await.unwrap();
+    let cut = |epoch: u64| {
+        // Cuts with and without outputs are read in different ways.
+        let attachment = Vec::from_iter(epoch.is_multiple_of(2).then(|| noise(100)));
+        log.append_part(Part { count: 1, attachment, ..part(1, epoch, 0) }, Offset::MAX)
+    };
+    let (mut slow, began) = (log.read_control(0, Pace::Slow), Instant::now());
+    for epoch in 1..=3 {
+        cut(epoch).await.unwrap();
+        assert_eq!(slow.next().await.unwrap().unwrap().offset, epoch - 1);
+    }
+    assert!(began.elapsed() >= 2 * LEAST_PAUSE);
+
+    // It pauses only when it has caught up, or these would take four minutes.
+    try_join_all((4..=3000).map(cut)).await.unwrap();
+    let last = timeout(Duration::from_secs(120), slow.by_ref().skip(2996).next()).await;
+    assert_eq!(last.unwrap().unwrap().unwrap().offset, 2999);
+
+    eventually("two views without a pause", async || {
+        let began = Instant::now();
+        for _ in 0..2 {
+            let offset = log.append(Stream::Control, "view".into()).await.unwrap();
+            assert_eq!(slow.next().await.unwrap().unwrap().offset, offset);
+        }
+        began.elapsed() < LEAST_PAUSE
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ use super::health::Health;
 use super::journal_writer::{Change, Job, JournalWriter};
 use super::ledger::{Place, Summary};
 use super::spares::Spares;
+use super::stages::Stages;
 use super::witness::Witness;
 use crate::embedded::folder::{self, Folder, damage};
 use crate::embedded::frame;
@@ -49,6 +50,7 @@ struct Shared {
     room: Arc<Semaphore>,
     witness: Arc<Mutex<Witness>>,
     health: Arc<Health>,
+    stages: Arc<Stages>,
 }
 
 struct Tail {
@@ -102,7 +104,9 @@ impl Journal {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (promises, purged_end) = ((vote, last), Arc::<AtomicU64>::default());
         let spares = Arc::new(Mutex::new(Spares::new(bounds.end)));
+        let stages = Arc::<Stages>::default();
         let writer = JournalWriter {
+            stages: stages.clone(),
             spares: spares.clone(),
             segment_bytes: Room::measure(&folder).segment_bytes(),
             folder,
@@ -134,6 +138,7 @@ impl Journal {
                 room,
                 witness,
                 health,
+                stages,
             })),
             is_whole,
         ))
@@ -155,6 +160,10 @@ impl Journal {
 
     pub(super) fn witness(&self) -> MutexGuard<'_, Witness> {
         self.0.witness.lock()
+    }
+
+    pub(super) fn stages(&self) -> &Arc<Stages> {
+        &self.0.stages
     }
 
     pub(super) fn unsynced_bytes(&self) -> usize {
@@ -319,7 +328,8 @@ fn read_synced(
 
 impl RaftLogReader<Types> for Journal {
     /// Raft reads any number of entries at once to apply them, so this gives only their outlines. It sends
-    /// followers those of `limited_get_log_entries`.
+    /// followers those of `limited_get_log_entries`. The library does not promise that, so its version is pinned,
+    /// and an outline cannot be encoded.
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
     where
         R: RangeBounds<Index> + Clone + Debug + Send,
@@ -408,7 +418,8 @@ impl RaftLogStorage<Types> for Journal {
         }
         drop(tail);
         let stopped = |_| io::Error::other("the replica has stopped");
-        self.0.jobs.send(Job::Append(entries, flushed, permit)).map_err(stopped)
+        let job = Job::Append(entries, flushed, permit, std::time::Instant::now());
+        self.0.jobs.send(job).map_err(stopped)
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
+use std::time::Instant;
 
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
@@ -19,14 +20,16 @@ use super::command::{Command, Entry, LogId, Types, Vote, command_of, weight_of};
 use super::guard::Promises;
 use super::health::Health;
 use super::spares::Spares;
+use super::stages::Stages;
 use super::witness::Witness;
+use crate::Stage;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::room::Room;
 use crate::embedded::stream_files::StreamFiles;
 use crate::tuning::TUNING;
 
 pub(super) enum Job {
-    Append(Vec<Entry>, IOFlushed<Types>, OwnedSemaphorePermit),
+    Append(Vec<Entry>, IOFlushed<Types>, OwnedSemaphorePermit, Instant),
     Change(Change, oneshot::Sender<()>),
 }
 
@@ -44,6 +47,7 @@ pub(super) struct JournalWriter {
     pub(super) promises: Promises,
     pub(super) witness: Arc<Mutex<Witness>>,
     pub(super) health: Arc<Health>,
+    pub(super) stages: Arc<Stages>,
     /// The index after the last purge, which may still be in the queue.
     pub(super) purged_end: Arc<AtomicU64>,
     pub(super) spares: Arc<Mutex<Spares>>,
@@ -61,11 +65,14 @@ impl JournalWriter {
             let mut jobs = jobs.drain(..).peekable();
             while let Some(job) = jobs.next() {
                 match job {
-                    Job::Append(more, flushed, permit) => {
+                    Job::Append(more, flushed, permit, queued) => {
+                        self.stages.record(Stage::DiskWait, queued);
                         entries.extend(more);
                         waiters.push((flushed, permit));
                         if !matches!(jobs.peek(), Some(Job::Append(..))) {
+                            let began = Instant::now();
                             self.append(&std::mem::take(&mut entries))?;
+                            self.stages.record(Stage::Disk, began);
                             // The newest covers the others, so Raft is woken only once.
                             waiters.drain(..).rev().for_each(|(it, _)| it.io_completed(Ok(())));
                         }
@@ -203,6 +210,7 @@ fn a_crash_just_after_a_truncation_leaves_a_note_that_the_disk_bears_out() {
         promises: (None, None),
         witness: Arc::new(Mutex::new(witness())),
         health: Arc::default(),
+        stages: Arc::default(),
         purged_end: Arc::default(),
         spares: Arc::new(Mutex::new(Spares::new(0))),
         segment_bytes: 1 << 20,

@@ -28,7 +28,7 @@ use crate::embedded::stale_copy::Starts;
 use crate::embedded::topics::Replicas;
 use crate::embedded::wire::{Bounds, within};
 use crate::tuning::TUNING;
-use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
+use crate::{LogError, MAX_RECORD_BYTES, Offset, Stage, Stream};
 
 pub(super) struct Leader {
     replica: Arc<Replica>,
@@ -118,12 +118,18 @@ impl Leader {
             true => (&self.bulk_room, command.weight().min(TUNING.replica.bulk_window_bytes)),
             false => (&self.control_room, command.weight()),
         };
+        let stage = match &command {
+            Command::Append(Channel::Stream(Stream::Control), _) => Some(Stage::ControlCommit),
+            other => other.records().first().map(|_| Stage::InputCommit),
+        };
+        let (stages, began) = (self.replica.archive.journal.stages().clone(), Instant::now());
         let permit = room.clone().acquire_many_owned(bytes as u32);
         let permit = self.deposed.run_until_cancelled(permit).await.ok_or_else(not_leading)?;
         let (outcome, run) = (propose(&self.replica, command).await?, self.starts.present());
         let position = async move {
             let outcome = outcome.await?;
             drop(permit);
+            stage.into_iter().for_each(|stage| stages.record(stage, began));
             if outcome.run == Some(run) { outcome.positions } else { Err(not_leading()) }
         };
         Ok(position.boxed())
@@ -243,11 +249,11 @@ impl Service for Leader {
         channel: Channel,
         from: Offset,
         form: Form,
-    ) -> BoxStream<'static, Result<Bytes, LogError>> {
+    ) -> BoxStream<'static, Result<(Bytes, Offset), LogError>> {
         let batches =
             stream::try_unfold((self, channel, from), move |(leader, channel, from)| async move {
                 let (frames, next) = leader.frames(&channel, from, form).await?;
-                Ok(Some((frames, (leader, channel, next))))
+                Ok(Some(((frames, next), (leader, channel, next))))
             });
         batches.boxed()
     }
@@ -257,8 +263,8 @@ impl Service for Leader {
         self.look(|ledger| ledger.channels.get(channel).map(|extent| extent.bounds.clone()))
     }
 
-    fn control_start(&self) -> Result<Offset, LogError> {
-        self.look(|ledger| ledger.channels[&Channel::Stream(Stream::Control)].bounds.start)
+    fn control_bounds(&self) -> Result<Bounds, LogError> {
+        self.look(|ledger| ledger.channels[&Channel::Stream(Stream::Control)].bounds.clone())
     }
 
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {

@@ -34,6 +34,7 @@ mod simulation;
 mod spares;
 #[cfg(test)]
 mod spares_tests;
+mod stages;
 #[cfg(test)]
 mod storage_tests;
 mod succession;
@@ -190,6 +191,7 @@ impl Replica {
             in_sync: std::array::from_fn(|number| self.is_in_sync(number)),
             entries: self.archive.journal.newest().1.next_index(),
             unsynced_bytes: self.archive.journal.unsynced_bytes() as u64,
+            stages: self.archive.journal.stages().times(),
             hears_leader: self.silence.lock().has_heard_lately(Instant::now()),
         }
     }
