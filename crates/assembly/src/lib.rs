@@ -143,6 +143,11 @@ impl Assembly {
             && self.refused.is_none_or(|refused| epoch < refused)
     }
 
+    /// Whether it has no part of a cut that it has yet to hand out, so that a new leader would lack nothing.
+    pub fn is_between_cuts(&self) -> bool {
+        self.parts.last_key_value().is_none_or(|((epoch, _), _)| *epoch <= self.handed_out)
+    }
+
     /// The next cut of `view`, if it has all its parts. Cuts must be appended in this order, since each names the last.
     pub fn next_whole(&mut self, view: u64) -> Option<Whole> {
         let epoch = self.has_whole(view).then(|| self.handed_out + 1)?;

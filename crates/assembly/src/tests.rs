@@ -32,8 +32,10 @@ fn a_cut_is_its_parts_in_their_order_however_they_arrive() {
         assembly.put(Part { is_work: true, ..part(1, 11, 1) });
         assert_eq!(assembly.next_whole(1), None);
     }
+    assert!(!assembly.is_between_cuts());
     assembly.put(part(1, 11, 0));
     let whole = assembly.next_whole(1).unwrap();
+    assert!(assembly.is_between_cuts());
     let checksum = crc_fast::crc32_iso_hdlc(b"r11.0r11.1").to_le_bytes();
     assert_eq!(whole.record, [&b"r11.0r11.1"[..], &checksum].concat());
     assert_eq!((whole.attachment.concat(), whole.is_work), (b"a11.0a11.1".to_vec(), true));

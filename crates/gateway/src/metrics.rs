@@ -3,13 +3,15 @@
 #[cfg(test)]
 mod documented;
 
+use std::sync::atomic::AtomicU64;
+
 use epochwright_engine::Function;
 use epochwright_log::ReplicaStatus;
 use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -182,13 +184,18 @@ fn register_log(registry: &mut Registry, replicas: &[ReplicaStatus]) {
     type Labels = [(&'static str, String); 2];
     let passes = Family::<Labels, Counter>::default();
     let seconds = Family::<Labels, Counter<f64>>::default();
+    let round_trips = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
     for (number, replica) in replicas.iter().enumerate() {
+        if let Some(mean) = replica.round_trip {
+            round_trips.get_or_create(&[("replica", number.to_string())]).set(mean.as_secs_f64());
+        }
         for (stage, (count, total)) in &replica.stages {
             let labels = [("replica", number.to_string()), ("stage", stage.name().into())];
             passes.get_or_create(&labels).inc_by(*count);
             seconds.get_or_create(&labels).inc_by(total.as_secs_f64());
         }
     }
+    registry.register("round_trip_seconds", "From a replica to the next and back", round_trips);
     registry.register("stage_passes", "How often a replica has passed through a stage", passes);
     registry.register("stage_seconds", "The time of all those passes", seconds);
 }
@@ -206,8 +213,15 @@ mod tests {
         let events = Events::new(tokio::sync::watch::channel(Default::default()).1);
         let (address, state) = (String::new(), epochwright_log::ReplicaState::Leader);
         let stages = [(epochwright_log::Stage::Disk, Default::default())].into();
-        let replica =
-            ReplicaStatus { address, state, term: 1, entries: 2, unsynced_bytes: 0, stages };
+        let replica = ReplicaStatus {
+            address,
+            state,
+            term: 1,
+            entries: 2,
+            unsynced_bytes: 0,
+            stages,
+            round_trip: Some(Default::default()),
+        };
         let status = Status::of(&Default::default()).with_log(vec![replica]);
         let registry = metrics.registry(&backpressure, &events, &status);
         documented::assert_documented(&registry, "Gateway");

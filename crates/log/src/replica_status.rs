@@ -18,6 +18,9 @@ pub struct ReplicaStatus {
     pub unsynced_bytes: u64,
     #[serde(skip)]
     pub stages: StageTimes,
+    /// The recent mean of its round trips to the next replica.
+    #[serde(skip)]
+    pub round_trip: Option<Duration>,
 }
 
 /// How often a replica has passed through each stage since it started, and for how long in all.

@@ -76,6 +76,8 @@ pub(crate) struct ReplicaTuning {
     pub(crate) max_election_doublings: u32,
     /// A leader does not hand over before it has led this long.
     pub(crate) min_tenure: Duration,
+    /// The least and the most time for which a leader answers later than a follower, before it hands over.
+    pub(crate) patience: Range<Duration>,
     /// How often a replica reports to its clients when there is no election.
     pub(crate) report_interval: Duration,
     /// A client that has reached only followers for this long asks one of them to take over.
@@ -159,6 +161,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         bulk_window_bytes: 2 << 20,
         max_election_doublings: 4,
         min_tenure: Duration::from_secs(5),
+        patience: Duration::from_secs(1)..Duration::from_secs(64),
         report_interval: Duration::from_millis(250),
         unreachable_leader: Duration::from_secs(1),
         missed_questions: 10,

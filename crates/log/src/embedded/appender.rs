@@ -1,8 +1,10 @@
 //! A client's appends to one stream, pipelined over one connection at a time.
 //!
-//! A record is sent at most once. When a connection ends, its appends fail before the next
-//! connection is opened, so the appends that succeed are in order.
+//! A record is sent again only if a leader says that it [has not taken it](super::intake). When a connection
+//! ends otherwise, its appends fail before the next one is opened. So the appends that succeed are in order.
 
+use std::collections::VecDeque;
+use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,12 +19,13 @@ use tokio::time::{Instant, timeout_at};
 
 use super::folder::Identity;
 use super::packing::pack;
-use super::wire::{self, Action, Incoming, Outgoing, Remote, Request};
+use super::stale_copy::Run;
+use super::wire::{self, Action, Connection, Remote, Request};
 use crate::tuning::TUNING;
 use crate::{LogError, Offset, PartOutcome, Rank, Stream};
 
 /// A message that adds to a stream.
-pub(super) trait Addition: Serialize + Send + Sync + Sized + 'static {
+pub(super) trait Addition: Clone + Serialize + Send + Sync + 'static {
     const ACTION: Action;
     type Outcome: DeserializeOwned + Send;
 
@@ -96,10 +99,11 @@ struct Waiter<A: Addition> {
     _permit: OwnedSemaphorePermit,
 }
 
-type Queue<A> = mpsc::UnboundedReceiver<(A, Waiter<A>)>;
+type Pending<A> = (A, Waiter<A>);
+type Queue<A> = mpsc::UnboundedReceiver<Pending<A>>;
 
 pub(super) struct Appender<A: Addition> {
-    queue: mpsc::UnboundedSender<(A, Waiter<A>)>,
+    queue: mpsc::UnboundedSender<Pending<A>>,
     /// Bounds the bytes that are queued or in flight.
     permits: Arc<Semaphore>,
 }
@@ -144,69 +148,96 @@ async fn run<A: Addition>(
     mut queue: Queue<A>,
 ) {
     let request = Request::Use(identity, stream, A::ACTION);
-    while let Some((record, waiter)) = queue.recv().await {
-        let mut cause = LogError::unavailable("the server does not answer");
-        let connection = loop {
-            if Instant::now() >= waiter.deadline {
-                break Err(cause);
-            }
-            let pause = server.pause();
-            match wire::dial(server, &request).await {
-                Ok(connection) => break Ok(connection),
-                Err(error @ LogError::Unavailable(_)) => cause = error,
-                Err(error) => break Err(error),
-            }
-            pause.await;
-        };
-        match connection {
+    let pack = |(record, waiter): (A, _)| {
+        (record.packed(stream, !server.servers.borrow().replicas.is_empty()), waiter)
+    };
+    // These come before the queue, and are packed.
+    let mut unsent = VecDeque::new();
+    loop {
+        if unsent.is_empty() {
+            let Some(next) = queue.recv().await else { return };
+            unsent.push_back(pack(next));
+        }
+        match connect(server, &request, unsent[0].1.deadline).await {
             Ok((connection, run)) => {
                 let confirm = |outcome: &_| {
                     A::stored(outcome, stream)
                         .for_each(|(it, offset)| server.seen.record(it, offset, run))
                 };
-                let is_replicated = !server.servers.borrow().replicas.is_empty();
-                let pack = |record: A| record.packed(stream, is_replicated);
-                pipeline(connection, (record, waiter), &mut queue, pack, confirm).await
+                pipeline(connection, &mut unsent, &mut queue, pack, confirm).await
             }
-            Err(error) => drop(waiter.outcome.send(Err(error))),
+            Err(error) => drop(unsent.pop_front().map(|(_, it)| it.outcome.send(Err(error)))),
         }
     }
 }
 
-/// Uses one connection until it breaks or times out. Dropping a waiter fails its append.
+async fn connect(
+    server: &Remote,
+    request: &Request,
+    deadline: Instant,
+) -> Result<(Connection, Run), LogError> {
+    let mut cause = LogError::unavailable("the server does not answer");
+    while Instant::now() < deadline {
+        let pause = server.pause();
+        match wire::dial(server, request).await {
+            Err(error @ LogError::Unavailable(_)) => cause = error,
+            outcome => return outcome,
+        }
+        pause.await;
+    }
+    Err(cause)
+}
+
+/// Uses one connection until it ends, breaks or times out. Dropping a waiter fails its append.
 async fn pipeline<A: Addition>(
-    (mut incoming, mut outgoing): (Incoming, Outgoing),
-    first: (A, Waiter<A>),
+    (mut incoming, mut outgoing): Connection,
+    unsent: &mut VecDeque<Pending<A>>,
     queue: &mut Queue<A>,
-    pack: impl Fn(A) -> A,
+    pack: impl Fn(Pending<A>) -> Pending<A>,
     confirm: impl Fn(&A::Outcome),
 ) {
-    let (sent, mut in_flight) = mpsc::unbounded_channel::<Waiter<A>>();
-    let outgoing = &mut outgoing;
-    let send = async move {
-        let mut next = Some(first);
-        while let Some((record, waiter)) = next {
-            let _ = sent.send(waiter);
-            outgoing.send(&pack(record)).await?;
-            next = queue.recv().await;
+    let (sent, mut in_flight) = mpsc::unbounded_channel::<Pending<A>>();
+    let send = async {
+        loop {
+            let next = match unsent.pop_front() {
+                None => queue.recv().await.map(&pack),
+                next => next,
+            };
+            let Some((record, waiter)) = next else { break };
+            let _ = sent.send((record.clone(), waiter));
+            if outgoing.send(&record).await.is_err() {
+                break;
+            }
         }
-        Ok(())
+        // Answers may still be waiting to be read.
+        drop(sent);
+        pending().await
     };
+    // Ends with the first append that the leader has not taken, if it knows of one.
     let receive = async {
         loop {
             // Read while idle too, to notice a restarted server before an append is lost.
-            let waiter = tokio::select! {
+            let oldest = tokio::select! {
                 biased;
-                waiter = in_flight.recv() => waiter,
-                answer = incoming.answer::<A::Outcome>() => return answer.map(drop),
+                oldest = in_flight.recv() => oldest,
+                answer = incoming.receive_arrived::<Option<()>>() => return match answer? {
+                    Some(()) => Err(LogError::unavailable("it has answered no append")),
+                    None => Ok(None),
+                },
             };
-            let Some(waiter) = waiter else { return Ok(()) };
-            let answer = timeout_at(waiter.deadline, incoming.receive()).await;
-            let outcome: Result<A::Outcome, LogError> = answer.map_err(LogError::unavailable)??;
+            let Some((record, waiter)) = oldest else { return Ok(None) };
+            let answer = timeout_at(waiter.deadline, incoming.receive_arrived()).await;
+            let answer: Option<Result<_, LogError>> = answer.map_err(LogError::unavailable)??;
+            let Some(outcome) = answer else { return Ok(Some((record, waiter))) };
             let _ = waiter.outcome.send(outcome.inspect(&confirm));
         }
     };
-    if let Err(error) = tokio::try_join!(send, receive) {
-        tracing::debug!(%error, "the connection for appends ended");
+    match tokio::select! { biased; ended = receive => ended, never = send => never } {
+        Ok(oldest) => {
+            let later = std::iter::from_fn(|| in_flight.try_recv().ok());
+            *unsent = oldest.into_iter().chain(later).chain(unsent.drain(..)).collect();
+            incoming.await_end().await;
+        }
+        Err(error) => tracing::debug!(%error, "the connection for appends ended"),
     }
 }

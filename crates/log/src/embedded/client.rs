@@ -11,10 +11,10 @@ use epochwright_assembly::{Part, Receipt};
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::appender::{Addition, Appender, RankedRecord};
 use super::filler::FillClient;
@@ -78,6 +78,9 @@ impl Client {
                     Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
                     Err(error) => return feed.fail(error).await,
                 }
+                if let Action::Read { pace: Pace::Slow, .. } = action(0) {
+                    let_others_connect_first().await;
+                }
             }
         });
         records
@@ -139,7 +142,7 @@ impl Log for Client {
                 let pause = server.pause();
                 match next_space(&server, &request, connection.take()).await {
                     Ok((space, open)) => return Some((space, (server, request, Some(open)))),
-                    Err(_) => pause.await,
+                    Err(_) => pause.then(|()| let_others_connect_first()).await,
                 }
             }
         });
@@ -194,6 +197,11 @@ impl Log for Client {
     async fn confirm_deletion(&self) -> Result<(), LogError> {
         erase(&self.server, self.identity, Replicas::All).await
     }
+}
+
+/// A new leader gets hundreds of connections, and calls wait for only a few of them.
+async fn let_others_connect_first() {
+    sleep(TUNING.embedded.slow_read_pause.mul_f64(rand::random_range(0.3..1.0))).await;
 }
 
 async fn next_space(

@@ -1,12 +1,14 @@
 //! Completes cuts from their parts, by the rule of [`Assembly`], on a lone log and on a leader alike.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwright_assembly::{Assembly, CutName, Part, Receipt};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::service::{Appended, Channel, Service};
 use crate::{
@@ -53,6 +55,15 @@ impl Default for Cuts {
             assembly: Arc::new(assembly.into()),
             turn: ().into(),
             other_records: watch::Sender::new(()),
+        }
+    }
+}
+
+impl Cuts {
+    /// Ends at a moment when no cut is incomplete.
+    pub(super) async fn await_gap(&self) {
+        while !self.assembly.lock().is_between_cuts() {
+            sleep(Duration::from_millis(1)).await;
         }
     }
 }

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use epochwright_link::Links;
 use rand::seq::IteratorRandom;
@@ -42,6 +42,7 @@ pub(super) struct Report {
     pub(super) entries: u64,
     pub(super) unsynced_bytes: u64,
     pub(super) stages: StageTimes,
+    pub(super) round_trip: Option<Duration>,
     pub(super) hears_leader: bool,
 }
 
@@ -185,6 +186,7 @@ fn statuses(reports: &Reports, best: &Report) -> Vec<ReplicaStatus> {
             term: report.and_then(|report| report.elected).map_or(0, |(term, _)| term),
             entries: report.map_or(0, |report| report.entries),
             unsynced_bytes: report.map_or(0, |report| report.unsynced_bytes),
+            round_trip: report.and_then(|report| report.round_trip),
             stages: report.map(|report| report.stages.clone()).unwrap_or_default(),
         }
     };
@@ -254,6 +256,7 @@ fn only_a_client_that_misses_nothing_but_the_leader_asks_for_another() {
         entries: 0,
         unsynced_bytes: 0,
         stages: Default::default(),
+        round_trip: None,
         hears_leader,
     };
     let (mut doubt, mut reports) = (Doubt::new(), Reports::new());

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::cuts::Cuts;
+use super::intake::Intake;
 use super::room::{Gauge, Room};
 use super::service::{Appended, AppendedToShards, Channel, Form, Service};
 use super::stale_copy::Starts;
@@ -26,13 +27,20 @@ pub(super) struct Lone {
     starts: Starts,
     room: Gauge,
     cuts: Cuts,
+    intake: Intake,
 }
 
 impl Lone {
     pub(super) fn new(store: Store) -> Lone {
         let starts = Starts::add(&store.folder.file("starts"), store.stream_ends());
         let room = Gauge::new(Room::measure(&store.folder));
-        Lone { store: Arc::new(store), starts, room, cuts: Cuts::default() }
+        Lone {
+            store: Arc::new(store),
+            starts,
+            room,
+            cuts: Cuts::default(),
+            intake: Intake::default(),
+        }
     }
 
     pub(super) async fn watch_room(self: Arc<Self>) {
@@ -59,6 +67,10 @@ impl Service for Lone {
 
     fn cuts(&self) -> &Cuts {
         &self.cuts
+    }
+
+    fn intake(&self) -> &Intake {
+        &self.intake
     }
 
     fn end(&self) -> CancellationToken {

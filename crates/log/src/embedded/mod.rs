@@ -24,6 +24,9 @@ mod end_note;
 mod filler;
 mod folder;
 mod frame;
+mod intake;
+#[cfg(test)]
+mod intake_tests;
 mod leader_watch;
 mod log_path;
 mod lone;

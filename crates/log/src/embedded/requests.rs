@@ -7,10 +7,8 @@ use bytes::Bytes;
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::cuts::add_part;
@@ -233,13 +231,19 @@ async fn act(
                     .inspect_ok(move |_| news.iter().for_each(|it| it.send_replace(())))
                     .boxed())
             };
-            take_appends(connection, append).await
+            service.intake().take_appends(connection, append).await
         }
         Action::AppendToShards => {
-            take_appends(connection, |records| add_to_shards(&*service, identity, records)).await
+            service
+                .intake()
+                .take_appends(connection, |records| add_to_shards(&*service, identity, records))
+                .await
         }
         Action::AppendParts => {
-            take_appends(connection, |(part, read)| add_part(&*service, part, read)).await
+            service
+                .intake()
+                .take_appends(connection, |(part, read)| add_part(&*service, part, read))
+                .await
         }
         Action::Read { from, .. } | Action::ReadWhole { from } => {
             let manner = match (stream, action) {
@@ -282,30 +286,4 @@ async fn add_to_shards(
     }
     let offsets = service.append_to_shards(shards.clone(), records).await?;
     Ok(Box::pin(async { Ok(shards.into_iter().zip(offsets.await?).collect()) }))
-}
-
-/// Has `queue` take each message, and answers with their outcomes in order.
-async fn take_appends<M: DeserializeOwned, T: Serialize, Queued>(
-    (incoming, outgoing): &mut Connection,
-    queue: impl Fn(M) -> Queued,
-) -> Result<(), LogError>
-where
-    Queued: Future<Output = Result<BoxFuture<'static, Result<T, LogError>>, LogError>>,
-{
-    let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
-    let receive = async {
-        loop {
-            let outcome = queue(incoming.receive().await?).await?;
-            if unanswered.send(outcome).await.is_err() {
-                return Ok(());
-            }
-        }
-    };
-    let acknowledge = async {
-        while let Some(outcome) = outcomes.recv().await {
-            outgoing.answer(outcome.await).await?;
-        }
-        Ok(())
-    };
-    tokio::try_join!(receive, acknowledge).map(drop)
 }

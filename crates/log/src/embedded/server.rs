@@ -3,13 +3,15 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use epochwright_link::{Links, when_port_is_free};
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::folder::{Folder, Kind};
 use super::lone::Lone;
@@ -21,15 +23,26 @@ use super::store::Store;
 use crate::tuning::TUNING;
 use crate::{DEFAULT_SHARDS, LogAddress};
 
-/// Serves until the process is killed, which is safe at any moment.
+/// Serves until the process is killed, which is safe at any moment. On SIGTERM, a leader first hands over.
 pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
     let settings = args.settings()?;
     let threads = if settings.replication.is_some() { TUNING.replica.threads } else { 4 };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
+        let (opened, replica) = watch::channel(Weak::<Replica>::new());
+        let mut terminations = signal(SignalKind::terminate())?;
+        tokio::spawn(async move {
+            terminations.recv().await;
+            let replica = replica.borrow().upgrade();
+            if let Some(replica) = replica {
+                let _ = timeout(TUNING.timeout, replica.leave()).await;
+            }
+            std::process::exit(0)
+        });
         let mut server = Server::open(&settings, false).await?;
         loop {
+            opened.send_replace(server.replica.as_ref().map(Arc::downgrade).unwrap_or_default());
             tracing::info!(address = %server.address(), dir = %settings.dir.display(), "serving the log");
             // Only a replica's task ever ends.
             server.tasks.join_next().await.transpose()?;

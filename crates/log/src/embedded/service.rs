@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::cuts::Cuts;
+use super::intake::Intake;
 use super::room::Gauge;
 use super::stale_copy::Starts;
 use super::topics::Replicas;
@@ -46,6 +47,8 @@ pub(super) trait Service: Send + Sync {
     fn room(&self) -> &Gauge;
 
     fn cuts(&self) -> &Cuts;
+
+    fn intake(&self) -> &Intake;
 
     /// It is cancelled when the run is over.
     fn end(&self) -> CancellationToken;

@@ -2,9 +2,11 @@
 //! that follow from it, so a slow reader or a busy stream delays nothing else. To a request that
 //! uses the log, the server first answers with its [`Run`].
 
+use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use epochwright_link::{Link, Links};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
@@ -46,7 +48,7 @@ pub(super) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Action {
     /// Any number of records follow, each with its rank and how far its sender has read the control log.
-    /// Each is answered with its offset, in order.
+    /// Each is [answered](super::intake) with its offset, in order.
     Append,
     /// Answered with batches of frames, without end.
     Read { from: Offset, pace: Pace },
@@ -172,11 +174,21 @@ impl Remote {
     }
 }
 
+fn decode<T: DeserializeOwned>(message: Option<io::Result<BytesMut>>) -> Result<T, LogError> {
+    let message = message.ok_or_else(|| LogError::unavailable("the connection closed"))?;
+    postcard::from_bytes(&message.map_err(LogError::unavailable)?).map_err(LogError::unavailable)
+}
+
 impl Incoming {
     /// For a leader's messages, which carry a client's largest message together with others.
     pub(super) fn double_limit(&mut self) {
         let codec = self.messages.decoder_mut();
         codec.set_max_frame_length(2 * codec.max_frame_length());
+    }
+
+    /// Waits for the connection's end, but no longer than the pause between attempts to connect.
+    pub(super) async fn await_end(&self) {
+        let _ = tokio::time::timeout(TUNING.embedded.reconnect_pause, self.end.cancelled()).await;
     }
 
     pub(super) fn has_ended(&self) -> bool {
@@ -185,10 +197,17 @@ impl Incoming {
 
     pub(super) async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, LogError> {
         let message = self.end.run_until_cancelled(self.messages.next()).await;
-        let message = message.filter(|_| !self.has_ended()).ok_or_else(superseded)?;
-        let message = message.ok_or_else(|| LogError::unavailable("the connection closed"))?;
-        postcard::from_bytes(&message.map_err(LogError::unavailable)?)
-            .map_err(LogError::unavailable)
+        decode(message.filter(|_| !self.has_ended()).ok_or_else(superseded)?)
+    }
+
+    /// The same, but after the connection's end it still takes the messages that have arrived.
+    pub(super) async fn receive_arrived<T: DeserializeOwned>(&mut self) -> Result<T, LogError> {
+        if let Some(message) = self.end.run_until_cancelled(self.messages.next()).await {
+            return decode(message);
+        }
+        // The runtime looks at its sockets before its timers.
+        let arrived = tokio::time::timeout(Duration::from_millis(1), self.messages.next());
+        decode(arrived.await.map_err(|_| superseded())?)
     }
 
     /// Receives one of the server's answers. Any answer can be an error.

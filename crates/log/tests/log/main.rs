@@ -14,6 +14,7 @@ mod replica_limits;
 mod replica_network;
 mod replica_room;
 mod replica_seats;
+mod replica_transfers;
 mod replicas;
 mod replicated;
 mod slow_link;

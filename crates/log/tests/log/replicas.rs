@@ -63,10 +63,15 @@ impl Replicas {
 
     /// A process with a command line of its own, on a machine without faults.
     pub(crate) fn spawn(listen: &str, replicas: &[String], number: usize, folder: &Path) -> Child {
+        Replicas::listening(listen, replicas, number, folder).spawn().unwrap()
+    }
+
+    fn listening(listen: &str, replicas: &[String], number: usize, folder: &Path) -> Command {
         let mut server = freezable(env!("CARGO_BIN_EXE_embedded-log"));
         server.args(["--listen", listen, "--replicas", &replicas.join(",")]);
         server.args(["--replica", &number.to_string(), "--dir"]).arg(folder);
-        server.kill_on_drop(true).spawn().unwrap()
+        server.kill_on_drop(true);
+        server
     }
 
     pub(crate) fn run(&mut self, number: usize) {
@@ -89,20 +94,31 @@ impl Replicas {
         let mut server = freezable(env!("CARGO_BIN_EXE_embedded-log"));
         server.args(["--listen", &self.addresses[number], "--replicas", &self.addresses.join(",")]);
         server.arg("--dir").arg(self.folder(number));
-        server.env("LD_PRELOAD", self.dir.path().join("faults.so"));
-        server.env("FAULTS", self.machine(number));
-        server.kill_on_drop(true);
+        self.with_faults(number, &mut server).kill_on_drop(true);
         server
+    }
+
+    fn with_faults<'a>(&self, number: usize, server: &'a mut Command) -> &'a mut Command {
+        server
+            .env("LD_PRELOAD", self.dir.path().join("faults.so"))
+            .env("FAULTS", self.machine(number))
     }
 
     /// Three replicas that reach each other, and are reached, only through `link`.
     pub(crate) async fn start_behind(link: &SlowLink) -> Replicas {
+        Replicas::start_behind_each([link; 3]).await
+    }
+
+    /// Each is reached only through its own link.
+    pub(crate) async fn start_behind_each(links: [&SlowLink; 3]) -> Replicas {
         let mut replicas = Replicas::stopped();
-        for number in 0..3 {
+        for (number, link) in links.into_iter().enumerate() {
             let (listen, addresses) = (free_address(), &replicas.addresses);
             link.forward(&addresses[number], &listen).await;
-            let server = Replicas::spawn(&listen, addresses, number, &replicas.folder(number));
-            replicas.servers[number] = Some(server);
+            let mut server =
+                Replicas::listening(&listen, addresses, number, &replicas.folder(number));
+            replicas.servers[number] =
+                Some(replicas.with_faults(number, &mut server).spawn().unwrap());
         }
         replicas.await_health().await;
         replicas

@@ -1,4 +1,4 @@
-//! Bugs in the rules by which a replica of the embedded log returns, is replaced, or uses a file again.
+//! Bugs in the rules by which a replica of the embedded log returns, is replaced, hands over, or uses a file again.
 
 use super::{Area, Finder, Mutant};
 
@@ -9,10 +9,45 @@ pub(super) const AREA: Area = Area {
 };
 
 const GUARD: &str = "log/src/embedded/replica/guard.rs";
+const APPENDER: &str = "log/src/embedded/appender.rs";
+const INTAKE: &str = "log/src/embedded/intake.rs";
+const TRANSFER: &str = "log/src/embedded/replica/transfer.rs";
 const SEATS: &str = "log/src/embedded/replica/seats.rs";
 
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a leader that hands over leaves the appends that it has taken unanswered",
+        edits: &[(INTAKE, "while let Some(outcome) = outcomes.recv().await {", "while let Some(outcome) = outcomes.recv().await.filter(|_| !self.is_closed()) {")],
+    },
+    Mutant {
+        bug: "a leader hands over before its last answers",
+        edits: &[(INTAKE, "self.unanswered.wait().await;", "")],
+    },
+    Mutant {
+        bug: "appends reach the next leader in another order",
+        edits: &[(APPENDER, "oldest.into_iter().chain(later)", "later.chain(oldest)")],
+    },
+    Mutant {
+        bug: "appends are packed again for the next leader",
+        edits: &[(APPENDER, "next => next,", "next => next.map(&pack),")],
+    },
+    Mutant {
+        bug: "a client that hears of the next leader drops the last one's answers",
+        edits: &[(APPENDER, "waiter.deadline, incoming.receive_arrived()", "waiter.deadline, incoming.receive()")],
+    },
+    Mutant {
+        bug: "the lead goes round while every leader is late",
+        edits: &[(TRANSFER, "most.min(2 * self.patience)", "most.min(self.patience)")],
+    },
+    Mutant {
+        bug: "short stalls of a leader add up to a transfer",
+        edits: &[(TRANSFER, "self.late_for.saturating_sub(time)", "self.late_for")],
+    },
+    Mutant {
+        bug: "a late leader hands over to the later follower",
+        edits: &[("log/src/embedded/replica/round_trips.rs", "to_next < to_last", "to_next > to_last")],
+    },
     Mutant {
         bug: "old bytes follow a reused segment's last record",
         edits: &[("log/src/embedded/segment.rs", "marked.max(end) - self.size()", "marked.min(end).max(end) - self.size()")],

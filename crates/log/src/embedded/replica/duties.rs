@@ -9,11 +9,10 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
 use super::guard::Standing;
-use super::leader::{Leader, not_leading};
+use super::leader::Leader;
 use super::peers::PeerRequest;
 use super::seats::{REPLICAS, Seat};
 use super::{Raft, Replica};
-use crate::LogError;
 use crate::embedded::room::Room;
 use crate::embedded::topics::Replicas;
 use crate::tuning::TUNING;
@@ -30,7 +29,8 @@ impl Replica {
                 self.heed_clients(),
                 self.leave_deaf_leader(),
                 self.stand_when_due(raft),
-                self.hand_over_when_unfit(raft),
+                self.time_round_trips(),
+                self.hand_over_when_late_or_unfit(),
                 self.watch_room(),
                 self.note_commits(),
                 self.spread_alarm(),
@@ -101,39 +101,6 @@ impl Replica {
         }
     }
 
-    async fn hand_over_when_unfit(&self, raft: &Raft) -> anyhow::Result<Infallible> {
-        let mut leader = self.leader.subscribe();
-        loop {
-            sleep(TUNING.replica.election_timeout.start).await;
-            leader.wait_for(Option::is_some).await?;
-            if !self.may_lead()
-                && let Some(successor) = self.best_follower(raft)
-            {
-                let _ = self.make_way_for(successor).await;
-            }
-        }
-    }
-
-    fn best_follower(&self, raft: &Raft) -> Option<usize> {
-        let matched = raft.metrics().borrow_watched().replication.clone()?;
-        self.peers.others().into_iter().max_by_key(|&peer| matched.get(&(peer as u64)).copied())
-    }
-
-    /// Hands the lead to a follower that is up to date. A new leader does not, so that the lead
-    /// cannot go round in circles.
-    async fn make_way_for(&self, successor: usize) -> Result<(), LogError> {
-        let (raft, since) =
-            (self.raft()?, self.leader.borrow().as_ref().ok_or_else(not_leading)?.since);
-        if since.elapsed() >= TUNING.replica.min_tenure && self.is_in_sync(successor) {
-            tracing::warn!(successor, "handing the lead to another replica");
-            raft.trigger()
-                .transfer_leader(successor as u64)
-                .await
-                .map_err(LogError::unavailable)?;
-        }
-        Ok(())
-    }
-
     /// For a client that reaches this replica, but not the leader.
     pub(in crate::embedded) fn take_over(&self) {
         *self.last_wanted.lock() = Some(Instant::now());
@@ -157,7 +124,7 @@ impl Replica {
             sleep(TUNING.replica.unreachable_leader / 2).await;
             leader.wait_for(Option::is_some).await?;
             if let Ok(true) = self.peers.ask(follower, &PeerRequest::IsWanted).await {
-                let _ = self.make_way_for(follower).await;
+                let _ = self.make_way_for(follower, "a client cannot reach this one").await;
             }
         }
     }

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::command::{LogId, Types, Vote};
 use super::peers::PeerRequest;
 use super::{Raft, Replica};
+use crate::embedded::service::Service;
 use crate::tuning::TUNING;
 
 impl Replica {
@@ -103,13 +104,15 @@ impl Replica {
             let metrics = it.borrow_watched();
             (metrics.state.is_leader(), metrics.last_quorum_acked)
         });
+        // One that hands over sends no heartbeats, and its heir may fail.
+        let is_leaving = self.leader.borrow().as_ref().is_some_and(|it| it.intake().is_closed());
         let (voted, now) = (self.archive.journal.vote_stored_at(), Instant::now());
         let mut silence = self.silence.lock();
         silence.restart(voted.unwrap_or(now));
         if let Some(answered) = answered {
             silence.restart(now - openraft::Instant::elapsed(&*answered));
         }
-        silence.deadline(leads)
+        silence.deadline(leads && !is_leaving)
     }
 
     /// Notes a message of a leader with this vote, before Raft has got to it.

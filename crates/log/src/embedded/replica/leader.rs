@@ -22,6 +22,7 @@ use super::{REPLICAS, Replica};
 use crate::embedded::cuts::Cuts;
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
+use crate::embedded::intake::Intake;
 use crate::embedded::room::{Gauge, Room};
 use crate::embedded::service::{Appended, AppendedToShards, Channel, Form, Service};
 use crate::embedded::stale_copy::Starts;
@@ -38,6 +39,7 @@ pub(super) struct Leader {
     pub(super) deposed: CancellationToken,
     pub(super) room: Gauge,
     cuts: Cuts,
+    intake: Intake,
     /// Bounds the bytes that are not committed yet, for the control log and for all else.
     control_room: Arc<Semaphore>,
     bulk_room: Arc<Semaphore>,
@@ -93,6 +95,7 @@ impl Leader {
             deposed,
             room,
             cuts,
+            intake: Intake::default(),
             control_room,
             bulk_room,
         })
@@ -122,22 +125,28 @@ impl Leader {
             Command::Append(Channel::Stream(Stream::Control), _) => Some(Stage::ControlCommit),
             other => other.records().first().map(|_| Stage::InputCommit),
         };
+        let held = self.intake.hold();
         let (stages, began) = (self.replica.archive.journal.stages().clone(), Instant::now());
         let permit = room.clone().acquire_many_owned(bytes as u32);
         let permit = self.deposed.run_until_cancelled(permit).await.ok_or_else(not_leading)?;
         let (outcome, run) = (propose(&self.replica, command).await?, self.starts.present());
         let position = async move {
             let outcome = outcome.await?;
-            drop(permit);
+            drop((permit, held));
             stage.into_iter().for_each(|stage| stages.record(stage, began));
             if outcome.run == Some(run) { outcome.positions } else { Err(not_leading()) }
         };
         Ok(position.boxed())
     }
 
+    /// For a command that has not come through the intake.
+    async fn submit_if_open(&self, command: Command) -> Result<Appended, LogError> {
+        if self.intake.is_closed() { Err(not_leading()) } else { self.submit(command).await }
+    }
+
     /// Has every replica delete its journal up to the returned index.
     pub(super) async fn empty_journals(&self) -> Result<Index, LogError> {
-        let commit = async { self.submit(Command::Erase).await?.await };
+        let commit = async { self.submit_if_open(Command::Erase).await?.await };
         within(TUNING.replica.erasure_timeout, commit).await
     }
 
@@ -215,6 +224,10 @@ impl Service for Leader {
         &self.cuts
     }
 
+    fn intake(&self) -> &Intake {
+        &self.intake
+    }
+
     fn end(&self) -> CancellationToken {
         self.deposed.clone()
     }
@@ -233,7 +246,11 @@ impl Service for Leader {
     }
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
-        self.submit(Command::Append(channel.clone(), records)).await
+        let append = Command::Append(channel.clone(), records);
+        match channel {
+            Channel::Stream(_) => self.submit(append).await,
+            Channel::Topic(_) => self.submit_if_open(append).await,
+        }
     }
 
     async fn append_to_shards(
@@ -268,7 +285,7 @@ impl Service for Leader {
     }
 
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {
-        self.submit(Command::Trim(channel.clone(), first)).await?.await.map(drop)
+        self.submit_if_open(Command::Trim(channel.clone(), first)).await?.await.map(drop)
     }
 
     /// The stream's records move to its own files, from which a trim erases them exactly.

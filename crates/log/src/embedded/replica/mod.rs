@@ -26,6 +26,7 @@ mod network;
 mod peer_server;
 mod peers;
 mod rebuild;
+mod round_trips;
 mod scrub;
 mod seats;
 mod silence;
@@ -38,12 +39,14 @@ mod stages;
 #[cfg(test)]
 mod storage_tests;
 mod succession;
+mod transfer;
 mod witness;
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
@@ -58,6 +61,7 @@ use self::health::Health;
 use self::leader::Leader;
 pub(super) use self::peers::Hello;
 use self::peers::Peers;
+use self::round_trips::RoundTrips;
 pub(super) use self::seats::REPLICAS;
 use self::silence::Silence;
 pub use self::witness::witness_path;
@@ -88,6 +92,9 @@ pub(super) struct Replica {
     last_wanted: Mutex<Option<Instant>>,
     /// Set whenever the leader asks about that.
     was_asked: AtomicBool,
+    round_trips: Mutex<RoundTrips>,
+    /// For how long it may be late as the next leader, if the present one has chosen it.
+    inherited_patience: Mutex<Option<Duration>>,
     erased_before: AtomicU64,
     /// The holder of its seat that the operator has told it to replace.
     replaces: Option<String>,
@@ -133,6 +140,8 @@ impl Replica {
             leader: watch::Sender::new(None),
             last_wanted: Mutex::new(None),
             was_asked: AtomicBool::new(false),
+            round_trips: Mutex::default(),
+            inherited_patience: Mutex::new(None),
             erased_before: AtomicU64::new(0),
             alarm: StaleCopyAlarm::open(&settings.dir)?.into(),
             replaces,
@@ -192,6 +201,7 @@ impl Replica {
             entries: self.archive.journal.newest().1.next_index(),
             unsynced_bytes: self.archive.journal.unsynced_bytes() as u64,
             stages: self.archive.journal.stages().times(),
+            round_trip: self.round_trips.lock().of(self.peers.own),
             hears_leader: self.silence.lock().has_heard_lately(Instant::now()),
         }
     }

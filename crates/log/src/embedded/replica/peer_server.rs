@@ -54,6 +54,13 @@ impl Replica {
                     self.alarm.raise(None);
                     outgoing.send(&()).await?
                 }
+                PeerRequest::Echo(mean) => {
+                    let own = self.round_trips.lock().swap(self.peers.own, hello.from, mean);
+                    outgoing.send(&own).await?
+                }
+                PeerRequest::Inherit(patience) => {
+                    outgoing.send(&(raft.is_ok() && self.may_inherit(patience).await)).await?
+                }
                 PeerRequest::IsWanted => {
                     self.was_asked.store(true, Ordering::SeqCst);
                     outgoing.send(&self.is_wanted()).await?

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use parking_lot::Mutex;
@@ -26,7 +27,7 @@ use epochwright_link::Links;
 /// Opens a connection between replicas. It is answered with a [`Refusal`], or with none.
 #[derive(Serialize, Deserialize)]
 pub(in crate::embedded) struct Hello {
-    from: usize,
+    pub(super) from: usize,
     to: usize,
     seat: Seat,
     /// That of the seat which is called, as far as the caller knows.
@@ -74,6 +75,10 @@ pub(super) enum PeerRequest {
     Seen,
     /// The log lacks acknowledged records. Answered with `()`, once the peer has stored that.
     Alarm,
+    /// With the sender's mean [round trip](super::round_trips). Answered with the peer's.
+    Echo(Option<Duration>),
+    /// The leader is about to [hand over](super::transfer). Answered with whether the peer may lead.
+    Inherit(Duration),
 }
 
 pub(super) struct Peers {
@@ -202,7 +207,7 @@ impl Peers {
         refusal.map_or(Ok(connection), Err)
     }
 
-    /// Connects ahead for a vote, for appends and for heartbeats.
+    /// Connects ahead for a vote, for a first append, for the later ones and for heartbeats.
     pub(super) fn open_spares(self: &Arc<Self>, to: usize, stopping: CancellationToken) {
         let Ok(turn) = self.sparing[to].clone().try_acquire_owned() else { return };
         let peers = self.clone();
@@ -211,7 +216,13 @@ impl Peers {
                 let connection = peers.dial(to).await;
                 peers.spares[to].lock().extend(connection);
             };
-            tokio::join!(open(), open(), open(), sleep(TUNING.replica.election_timeout.start * 2));
+            tokio::join!(
+                open(),
+                open(),
+                open(),
+                open(),
+                sleep(TUNING.replica.election_timeout.start * 3)
+            );
             peers.spares[to].lock().clear();
             drop(turn);
         }));
