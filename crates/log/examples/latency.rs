@@ -3,6 +3,7 @@
 //!
 //!     cargo run --release -p epochwright-log --example latency -- embedded://A,B,C
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,11 +13,11 @@ use epochwright_log::{
     CutName, Log, LogAddress, LogError, Offset, Pace, Part, Receipt, Record, Stream, connect,
 };
 use futures::future::{ready, try_join_all};
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, FuturesOrdered};
 use futures::{FutureExt, StreamExt};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 const WARM_UP: Duration = Duration::from_secs(2);
@@ -33,10 +34,10 @@ struct Args {
     #[arg(long, default_value_t = 3)]
     gateways: usize,
     /// The time between one gateway's appends
-    #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1500us", value_parser = humantime::parse_duration)]
     spacing: Duration,
     /// To how many shards each of them goes
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 4)]
     shards_at_once: u16,
     /// In MB/s, compressed
     #[arg(long, default_value_t = 6.0)]
@@ -179,7 +180,9 @@ fn append_input(args: &Args, log: &dyn Log, acks: &Delays) {
     let mut shards = (0..log.shards()).cycle();
     for due in ticks(args, acks.start, spacing, Duration::ZERO) {
         let (record, acks) = (Bytes::from([&due.to_be_bytes(), &calls[..]].concat()), acks.clone());
-        let appended = log.append(Stream::Shard(shards.next().unwrap()), record);
+        let records =
+            shards.by_ref().take(args.shards_at_once.into()).map(|it| (it, record.clone()));
+        let appended = log.append_to_shards(records.collect());
         tokio::spawn(appended.map(move |outcome| match outcome {
             Ok(_) => acks.record(due),
             Err(error) => eprintln!("{error}"),
@@ -195,31 +198,37 @@ fn send_parts(
     from: Offset,
     start: Instant,
 ) {
-    let (read, accepted) = watch::channel(0);
-    tokio::spawn(log.read_control(from, Pace::Second).for_each(move |cut| {
-        let epoch = cut.unwrap().bytes.slice(8..).get_u64();
-        read.send_modify(|accepted| *accepted += u64::from(epoch == *accepted + 1));
-        ready(())
-    }));
-    let output = args.outputs * 1e6 * args.epoch.as_secs_f64() / f64::from(args.owners);
-    let (output, kept) = (Bytes::from(noise(output)), Arc::new(Mutex::new(Vec::<Part>::new())));
+    let (parts, mut made) = mpsc::unbounded_channel::<Part>();
+    tokio::spawn(async move {
+        let (mut cuts, mut answers) = (log.read_control(from, Pace::Second), FuturesOrdered::new());
+        let (mut kept, mut accepted) = (VecDeque::<Part>::new(), 0);
+        let send =
+            |part: &Part, accepted| log.append_part(Part { accepted, ..part.clone() }, Offset::MAX);
+        loop {
+            tokio::select! {
+                Some(part) = made.recv() => {
+                    answers.push_back(send(&part, accepted));
+                    kept.push_back(part);
+                }
+                Some(cut) = cuts.next() => {
+                    accepted += u64::from(cut.unwrap().bytes.slice(8..).get_u64() == accepted + 1);
+                    kept.retain(|part| part.cut.epoch > accepted);
+                }
+                Some(answer) = answers.next() => {
+                    if !answer.is_ok_and(|it| it.receipt == Receipt::Taken) {
+                        answers = kept.iter().map(|part| send(part, accepted)).collect();
+                    }
+                }
+            }
+        }
+    });
+    let output =
+        Bytes::from(noise(args.outputs * 1e6 * args.epoch.as_secs_f64() / f64::from(args.owners)));
     let early = SKEW * u32::from(number) / u32::from(args.owners);
     for (epoch, due) in (1u64..).zip(ticks(args, start, args.epoch, early)) {
-        let record = [&due.to_be_bytes()[..], &epoch.to_be_bytes(), &[0; LABEL_BYTES]].concat();
+        let record =
+            [&due.to_be_bytes()[..], &epoch.to_be_bytes(), &[0; LABEL_BYTES]].concat().into();
         let (cut, count, attachment) = (CutName { view, epoch }, args.owners, vec![output.clone()]);
-        let part =
-            Part { cut, number, count, record: record.into(), attachment, ..Part::default() };
-        let (log, accepted, read, kept) =
-            (log.clone(), accepted.clone(), accepted.clone(), kept.clone());
-        let send =
-            move |part| log.append_part(Part { accepted: *accepted.borrow(), ..part }, Offset::MAX);
-        kept.lock().retain(|it| it.cut.epoch > *read.borrow());
-        kept.lock().push(part.clone());
-        tokio::spawn(send(part).map(move |outcome| {
-            if !outcome.is_ok_and(|it| it.receipt == Receipt::Taken) {
-                kept.lock().retain(|it| it.cut.epoch > *read.borrow());
-                kept.lock().iter().for_each(|part| drop(send(part.clone())));
-            }
-        }));
+        parts.send(Part { cut, number, count, record, attachment, ..Part::default() }).unwrap();
     }
 }

@@ -144,6 +144,7 @@ fn run<S: Subcommands>(
         Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),
         // A gateway's only state is the calls in flight.
         Command::Gateway(_) => crate::heap::set_expected_bytes(TUNING.heap.slack_bytes),
+        Command::Log(_) => crate::heap::keep_freed_pages_awhile(),
         _ => {}
     }
     if matches!(command, Command::Worker(_) | Command::Gateway(_))

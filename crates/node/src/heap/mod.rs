@@ -37,6 +37,7 @@ const PAGE_BYTES: usize = 4 << 10;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
+const A_MINUTE_IN_MILLIS: std::ffi::c_long = 60_000;
 const A_DAY_IN_MILLIS: std::ffi::c_long = 86_400_000;
 
 /// The process's memory limit.
@@ -157,6 +158,13 @@ pub(crate) fn release_own_pages() {
         unsafe { mi_collect(false) };
         MAY_RELEASE_AT.set(Some(Instant::now() + TUNING.heap.tick));
     }
+}
+
+/// For a process whose memory is bounded, but turns over quickly. By default, mimalloc returns its free pages
+/// every second, and each is then faulted in again. Call it before any thread is started.
+pub(crate) fn keep_freed_pages_awhile() {
+    // SAFETY: It sets one integer, and no other thread has been started yet.
+    unsafe { mi_option_set_default(PURGE_DELAY, A_MINUTE_IN_MILLIS) };
 }
 
 /// Starts the thread that keeps the reserve and returns free memory to the system.

@@ -70,6 +70,14 @@ impl Command {
         bytes + TUNING.embedded.append_overhead_bytes
     }
 
+    /// Whether it has input or events. Calls do not wait for those as they wait for a cut.
+    pub(super) fn is_bulk(&self) -> bool {
+        match self {
+            Command::Append(channel, _) => *channel != Channel::Stream(Stream::Control),
+            other => matches!(other, Command::AppendToShards(..)),
+        }
+    }
+
     /// The same command for the ledger, without the bytes of its records.
     pub(super) fn outline(self) -> Command {
         let bytes = self.weight();

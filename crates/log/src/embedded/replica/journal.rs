@@ -51,6 +51,8 @@ struct Shared {
     witness: Arc<Mutex<Witness>>,
     health: Arc<Health>,
     stages: Arc<Stages>,
+    /// The index after the newest entry that is not [bulk](super::command::Command::is_bulk).
+    urgent_end: watch::Sender<Index>,
 }
 
 struct Tail {
@@ -139,6 +141,7 @@ impl Journal {
                 witness,
                 health,
                 stages,
+                urgent_end: watch::Sender::new(0),
             })),
             is_whole,
         ))
@@ -164,6 +167,11 @@ impl Journal {
 
     pub(super) fn stages(&self) -> &Arc<Stages> {
         &self.0.stages
+    }
+
+    /// Ends once there is an entry from `next` on that must reach the followers at once.
+    pub(super) async fn await_urgent(&self, next: Index) {
+        let _ = self.0.urgent_end.subscribe().wait_for(|end| *end > next).await;
     }
 
     pub(super) fn unsynced_bytes(&self) -> usize {
@@ -417,6 +425,11 @@ impl RaftLogStorage<Types> for Journal {
             tail.recent_bytes -= weight_of(&old);
         }
         drop(tail);
+        if let Some(urgent) =
+            entries.iter().rfind(|it| !command_of(it).is_some_and(|it| it.is_bulk()))
+        {
+            self.0.urgent_end.send_replace(urgent.log_id.index + 1);
+        }
         let stopped = |_| io::Error::other("the replica has stopped");
         let job = Job::Append(entries, flushed, permit, std::time::Instant::now());
         self.0.jobs.send(job).map_err(stopped)

@@ -113,11 +113,7 @@ impl Leader {
     }
 
     async fn submit_any(&self, command: Command) -> Result<AppendedToShards, LogError> {
-        let is_bulk = match &command {
-            Command::Append(channel, _) => *channel != Channel::Stream(Stream::Control),
-            other => matches!(other, Command::AppendToShards(..)),
-        };
-        let (room, bytes) = match is_bulk {
+        let (room, bytes) = match command.is_bulk() {
             true => (&self.bulk_room, command.weight().min(TUNING.replica.bulk_window_bytes)),
             false => (&self.control_room, command.weight()),
         };

@@ -1,7 +1,7 @@
 //! Sends Raft's messages to a peer.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
@@ -138,7 +138,14 @@ impl RaftNetworkV2<Types> for Peer {
                     }
                     awaited.lock().get_or_insert_with(|| (None, Instant::now())).0 =
                         request.last_log_id();
+                    let (last, began) = (request.last_log_id(), Instant::now());
+                    let has_backlog = last != archive.journal.newest().1;
                     outgoing.send(&Some(request)).await?;
+                    let spacing = spacing(archive.journal.stages().recent_input_commit());
+                    if !has_backlog && let Some(left) = spacing.checked_sub(began.elapsed()) {
+                        let _ =
+                            timeout(left, archive.journal.await_urgent(last.next_index())).await;
+                    }
                 }
                 awaited.lock().get_or_insert_with(|| (None, Instant::now()));
                 outgoing.send(&None::<()>).await
@@ -182,6 +189,13 @@ impl RaftNetworkV2<Types> for Peer {
             }
         }
     }
+}
+
+/// For how long input is gathered after a message to a follower, unless a cut comes first. A message costs the
+/// same with one record as with ten, and so do its sync, its answer and the messages to readers.
+fn spacing(commit: Duration) -> Duration {
+    // A timer is late by half of its millisecond.
+    (commit / 3).min(Duration::from_millis(2)).saturating_sub(Duration::from_micros(500))
 }
 
 /// The newest entry that a follower has yet to acknowledge, and since when it has been silent.
