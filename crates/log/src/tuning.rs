@@ -34,6 +34,8 @@ pub(crate) struct EmbeddedTuning {
     /// The pause between a client's attempts to reach the server. It adds to the downtime of a
     /// restart.
     pub(crate) reconnect_pause: Duration,
+    /// The longest that a slow reader of the control log waits for a cut.
+    pub(crate) slow_read_pause: Duration,
     /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
     /// number.
     pub(crate) append_overhead_bytes: usize,
@@ -74,6 +76,8 @@ pub(crate) struct ReplicaTuning {
     pub(crate) max_election_doublings: u32,
     /// A leader does not hand over before it has led this long.
     pub(crate) min_tenure: Duration,
+    /// The least and the most time for which a leader answers later than a follower, before it hands over.
+    pub(crate) patience: Range<Duration>,
     /// How often a replica reports to its clients when there is no election.
     pub(crate) report_interval: Duration,
     /// A client that has reached only followers for this long asks one of them to take over.
@@ -138,6 +142,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     embedded: EmbeddedTuning {
         heartbeat: Duration::from_secs(1),
         reconnect_pause: Duration::from_millis(50),
+        slow_read_pause: Duration::from_millis(100),
         append_overhead_bytes: 256,
         compression_level: 1,
         min_packed_bytes: 1024,
@@ -156,6 +161,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         bulk_window_bytes: 2 << 20,
         max_election_doublings: 4,
         min_tenure: Duration::from_secs(5),
+        patience: Duration::from_secs(1)..Duration::from_secs(64),
         report_interval: Duration::from_millis(250),
         unreachable_leader: Duration::from_secs(1),
         missed_questions: 10,

@@ -11,11 +11,11 @@ use epochwright_assembly::{Part, Receipt};
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::appender::{Addition, Appender, RankedRecord};
 use super::filler::FillClient;
@@ -29,8 +29,8 @@ use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
 use crate::{
-    Filler, Log, LogError, MAX_RECORD_BYTES, Offset, PartOutcome, Rank, Record, ReplicaStatus,
-    Space, Stream, Topics,
+    Filler, Log, LogError, MAX_RECORD_BYTES, Offset, Pace, PartOutcome, Rank, Record,
+    ReplicaStatus, Space, Stream, Topics,
 };
 
 struct Client {
@@ -80,7 +80,7 @@ impl Client {
         &self,
         stream: Stream,
         from: Offset,
-        action: fn(Offset) -> Action,
+        action: impl Fn(Offset) -> Action + Send + 'static,
     ) -> BoxStream<'static, Result<Record, LogError>> {
         let (mut feed, records) = Feed::open(stream, from);
         let (server, identity) = (self.server.clone(), self.identity);
@@ -91,6 +91,9 @@ impl Client {
                 match follow(&server, &request, &mut feed).await {
                     Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
                     Err(error) => return feed.fail(error).await,
+                }
+                if let Action::Read { pace: Pace::Slow, .. } = action(0) {
+                    let_others_connect_first().await;
                 }
             }
         });
@@ -153,7 +156,7 @@ impl Log for Client {
                 let pause = server.pause();
                 match next_space(&server, &request, connection.take()).await {
                     Ok((space, open)) => return Some((space, (server, request, Some(open)))),
-                    Err(_) => pause.await,
+                    Err(_) => pause.then(|()| let_others_connect_first()).await,
                 }
             }
         });
@@ -161,7 +164,15 @@ impl Log for Client {
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        self.open_reader(stream, from, |from| Action::Read { from })
+        self.open_reader(stream, from, |from| Action::Read { from, pace: Pace::First })
+    }
+
+    fn read_control(
+        &self,
+        from: Offset,
+        pace: Pace,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        self.open_reader(Stream::Control, from, move |from| Action::Read { from, pace })
     }
 
     fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
@@ -218,6 +229,11 @@ impl Log for Client {
     async fn confirm_deletion(&self) -> Result<(), LogError> {
         erase(&self.server, self.identity, Replicas::All).await
     }
+}
+
+/// A new leader gets hundreds of connections, and calls wait for only a few of them.
+async fn let_others_connect_first() {
+    sleep(TUNING.embedded.slow_read_pause.mul_f64(rand::random_range(0.3..1.0))).await;
 }
 
 async fn next_space(

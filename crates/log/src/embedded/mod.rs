@@ -19,10 +19,14 @@
 mod appender;
 mod client;
 mod cuts;
+mod delivery;
 mod end_note;
 mod filler;
 mod folder;
 mod frame;
+mod intake;
+#[cfg(test)]
+mod intake_tests;
 mod leader_watch;
 mod log_path;
 mod lone;

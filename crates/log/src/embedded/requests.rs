@@ -5,24 +5,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_link::Links;
-use futures::StreamExt;
 use futures::future::BoxFuture;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use futures::{FutureExt, TryFutureExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::cuts::add_part;
+use super::delivery::send_records;
 use super::folder::Identity;
 use super::lone::Lone;
 use super::replica::Replica;
 use super::service::{Channel, Form, Service};
 use super::stale_copy::{Ends, StaleCopyAlarm};
 use super::topics::TopicRequest;
-use super::wire::{self, Action, Connection, Outgoing, Request, within};
+use super::wire::{self, Action, Connection, Request, within};
 use crate::tuning::TUNING;
-use crate::{LogError, Offset, Rank, Stream};
+use crate::{LogError, Offset, Pace, Rank, Stream};
 
 pub(super) enum Backend {
     Lone(Arc<Lone>),
@@ -186,7 +185,8 @@ impl Requests {
                 }
             }
             TopicRequest::Read(topic, from) => {
-                send_records(service, Channel::topic(topic)?, from, Form::Whole, outgoing).await
+                let manner = (Form::Whole, Pace::First);
+                send_records(service, Channel::topic(topic)?, from, manner, outgoing).await
             }
             TopicRequest::Bounds(topic) => {
                 outgoing.answer(service.bounds(&Channel::topic(topic)?).await).await
@@ -222,20 +222,36 @@ async fn act(
     let (channel, outgoing) = (Channel::Stream(stream), &mut connection.1);
     match action {
         Action::Append => {
-            let append =
-                |(rank, read, record)| service.append_as(rank, &channel, vec![record], read);
-            take_appends(connection, append).await
+            let news = (stream == Stream::Control).then(|| &service.cuts().other_records);
+            let (service, channel) = (&service, &channel);
+            let append = |(rank, read, record)| async move {
+                let stored = service.append_as(rank, channel, vec![record], read).await?;
+                let news = news.cloned();
+                Ok(stored
+                    .inspect_ok(move |_| news.iter().for_each(|it| it.send_replace(())))
+                    .boxed())
+            };
+            service.intake().take_appends(connection, append).await
         }
         Action::AppendToShards => {
-            take_appends(connection, |records| add_to_shards(&*service, identity, records)).await
+            service
+                .intake()
+                .take_appends(connection, |records| add_to_shards(&*service, identity, records))
+                .await
         }
         Action::AppendParts => {
-            take_appends(connection, |(part, read)| add_part(&*service, part, read)).await
+            service
+                .intake()
+                .take_appends(connection, |(part, read)| add_part(&*service, part, read))
+                .await
         }
-        Action::Read { from } | Action::ReadWhole { from } => {
-            let is_bare = stream == Stream::Control && matches!(action, Action::Read { .. });
-            let form = if is_bare { Form::Bare } else { Form::Whole };
-            let error = send_records(service, channel, from, form, outgoing).await;
+        Action::Read { from, .. } | Action::ReadWhole { from } => {
+            let manner = match (stream, action) {
+                (Stream::Control, Action::Read { pace, .. }) => (Form::Bare, pace),
+                (Stream::Control, _) => (Form::Whole, Pace::Second),
+                (Stream::Shard(_), _) => (Form::Whole, Pace::First),
+            };
+            let error = send_records(service, channel, from, manner, outgoing).await;
             outgoing.answer(error).await
         }
         Action::Bounds => {
@@ -274,45 +290,4 @@ async fn add_to_shards(
     }
     let offsets = service.append_to_shards(shards.clone(), records).await?;
     Ok(Box::pin(async { Ok(shards.into_iter().zip(offsets.await?).collect()) }))
-}
-
-/// Has `queue` take each message, and answers with their outcomes in order.
-async fn take_appends<M: DeserializeOwned, T: Serialize, Queued>(
-    (incoming, outgoing): &mut Connection,
-    queue: impl Fn(M) -> Queued,
-) -> Result<(), LogError>
-where
-    Queued: Future<Output = Result<BoxFuture<'static, Result<T, LogError>>, LogError>>,
-{
-    let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
-    let receive = async {
-        loop {
-            let outcome = queue(incoming.receive().await?).await?;
-            if unanswered.send(outcome).await.is_err() {
-                return Ok(());
-            }
-        }
-    };
-    let acknowledge = async {
-        while let Some(outcome) = outcomes.recv().await {
-            outgoing.answer(outcome.await).await?;
-        }
-        Ok(())
-    };
-    tokio::try_join!(receive, acknowledge).map(drop)
-}
-
-async fn send_records(
-    service: Arc<dyn Service>,
-    channel: Channel,
-    from: Offset,
-    form: Form,
-    outgoing: &mut Outgoing,
-) -> Result<(), LogError> {
-    let mut batches = service.read(channel, from, form);
-    loop {
-        let batch = timeout(TUNING.embedded.heartbeat, batches.next()).await;
-        let Some(frames) = batch.unwrap_or(Some(Ok(Bytes::new()))) else { return Ok(()) };
-        outgoing.answer(Ok(frames?)).await?;
-    }
 }

@@ -24,6 +24,7 @@ use super::health::Health;
 use super::journal_writer::{Change, Job, JournalWriter};
 use super::ledger::{Place, Summary};
 use super::spares::Spares;
+use super::stages::Stages;
 use super::witness::Witness;
 use crate::embedded::folder::{self, Folder, damage};
 use crate::embedded::frame;
@@ -49,6 +50,9 @@ struct Shared {
     room: Arc<Semaphore>,
     witness: Arc<Mutex<Witness>>,
     health: Arc<Health>,
+    stages: Arc<Stages>,
+    /// The index after the newest entry that is not [bulk](super::command::Command::is_bulk).
+    urgent_end: watch::Sender<Index>,
 }
 
 struct Tail {
@@ -102,7 +106,9 @@ impl Journal {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (promises, purged_end) = ((vote, last), Arc::<AtomicU64>::default());
         let spares = Arc::new(Mutex::new(Spares::new(bounds.end)));
+        let stages = Arc::<Stages>::default();
         let writer = JournalWriter {
+            stages: stages.clone(),
             spares: spares.clone(),
             segment_bytes: Room::measure(&folder).segment_bytes(),
             folder,
@@ -134,6 +140,8 @@ impl Journal {
                 room,
                 witness,
                 health,
+                stages,
+                urgent_end: watch::Sender::new(0),
             })),
             is_whole,
         ))
@@ -155,6 +163,15 @@ impl Journal {
 
     pub(super) fn witness(&self) -> MutexGuard<'_, Witness> {
         self.0.witness.lock()
+    }
+
+    pub(super) fn stages(&self) -> &Arc<Stages> {
+        &self.0.stages
+    }
+
+    /// Ends once there is an entry from `next` on that must reach the followers at once.
+    pub(super) async fn await_urgent(&self, next: Index) {
+        let _ = self.0.urgent_end.subscribe().wait_for(|end| *end > next).await;
     }
 
     pub(super) fn unsynced_bytes(&self) -> usize {
@@ -319,7 +336,8 @@ fn read_synced(
 
 impl RaftLogReader<Types> for Journal {
     /// Raft reads any number of entries at once to apply them, so this gives only their outlines. It sends
-    /// followers those of `limited_get_log_entries`.
+    /// followers those of `limited_get_log_entries`. The library does not promise that, so its version is pinned,
+    /// and an outline cannot be encoded.
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
     where
         R: RangeBounds<Index> + Clone + Debug + Send,
@@ -407,8 +425,14 @@ impl RaftLogStorage<Types> for Journal {
             tail.recent_bytes -= weight_of(&old);
         }
         drop(tail);
+        if let Some(urgent) =
+            entries.iter().rfind(|it| !command_of(it).is_some_and(|it| it.is_bulk()))
+        {
+            self.0.urgent_end.send_replace(urgent.log_id.index + 1);
+        }
         let stopped = |_| io::Error::other("the replica has stopped");
-        self.0.jobs.send(Job::Append(entries, flushed, permit)).map_err(stopped)
+        let job = Job::Append(entries, flushed, permit, std::time::Instant::now());
+        self.0.jobs.send(job).map_err(stopped)
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {

@@ -22,13 +22,14 @@ use super::{REPLICAS, Replica};
 use crate::embedded::cuts::Cuts;
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
+use crate::embedded::intake::Intake;
 use crate::embedded::room::{Gauge, Room};
 use crate::embedded::service::{Appended, AppendedToShards, Channel, Form, Service};
 use crate::embedded::stale_copy::Starts;
 use crate::embedded::topics::Replicas;
 use crate::embedded::wire::{Bounds, within};
 use crate::tuning::TUNING;
-use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
+use crate::{LogError, MAX_RECORD_BYTES, Offset, Stage, Stream};
 
 pub(super) struct Leader {
     replica: Arc<Replica>,
@@ -38,6 +39,7 @@ pub(super) struct Leader {
     pub(super) deposed: CancellationToken,
     pub(super) room: Gauge,
     cuts: Cuts,
+    intake: Intake,
     /// Bounds the bytes that are not committed yet, for the control log and for all else.
     control_room: Arc<Semaphore>,
     bulk_room: Arc<Semaphore>,
@@ -93,6 +95,7 @@ impl Leader {
             deposed,
             room,
             cuts,
+            intake: Intake::default(),
             control_room,
             bulk_room,
         })
@@ -110,28 +113,36 @@ impl Leader {
     }
 
     async fn submit_any(&self, command: Command) -> Result<AppendedToShards, LogError> {
-        let is_bulk = match &command {
-            Command::Append(channel, _) => *channel != Channel::Stream(Stream::Control),
-            other => matches!(other, Command::AppendToShards(..)),
-        };
-        let (room, bytes) = match is_bulk {
+        let (room, bytes) = match command.is_bulk() {
             true => (&self.bulk_room, command.weight().min(TUNING.replica.bulk_window_bytes)),
             false => (&self.control_room, command.weight()),
         };
+        let stage = match &command {
+            Command::Append(Channel::Stream(Stream::Control), _) => Some(Stage::ControlCommit),
+            other => other.records().first().map(|_| Stage::InputCommit),
+        };
+        let held = self.intake.hold();
+        let (stages, began) = (self.replica.archive.journal.stages().clone(), Instant::now());
         let permit = room.clone().acquire_many_owned(bytes as u32);
         let permit = self.deposed.run_until_cancelled(permit).await.ok_or_else(not_leading)?;
         let (outcome, run) = (propose(&self.replica, command).await?, self.starts.present());
         let position = async move {
             let outcome = outcome.await?;
-            drop(permit);
+            drop((permit, held));
+            stage.into_iter().for_each(|stage| stages.record(stage, began));
             if outcome.run == Some(run) { outcome.positions } else { Err(not_leading()) }
         };
         Ok(position.boxed())
     }
 
+    /// For a command that has not come through the intake.
+    async fn submit_if_open(&self, command: Command) -> Result<Appended, LogError> {
+        if self.intake.is_closed() { Err(not_leading()) } else { self.submit(command).await }
+    }
+
     /// Has every replica delete its journal up to the returned index.
     pub(super) async fn empty_journals(&self) -> Result<Index, LogError> {
-        let commit = async { self.submit(Command::Erase).await?.await };
+        let commit = async { self.submit_if_open(Command::Erase).await?.await };
         within(TUNING.replica.erasure_timeout, commit).await
     }
 
@@ -209,6 +220,10 @@ impl Service for Leader {
         &self.cuts
     }
 
+    fn intake(&self) -> &Intake {
+        &self.intake
+    }
+
     fn end(&self) -> CancellationToken {
         self.deposed.clone()
     }
@@ -227,7 +242,11 @@ impl Service for Leader {
     }
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
-        self.submit(Command::Append(channel.clone(), records)).await
+        let append = Command::Append(channel.clone(), records);
+        match channel {
+            Channel::Stream(_) => self.submit(append).await,
+            Channel::Topic(_) => self.submit_if_open(append).await,
+        }
     }
 
     async fn append_to_shards(
@@ -243,11 +262,11 @@ impl Service for Leader {
         channel: Channel,
         from: Offset,
         form: Form,
-    ) -> BoxStream<'static, Result<Bytes, LogError>> {
+    ) -> BoxStream<'static, Result<(Bytes, Offset), LogError>> {
         let batches =
             stream::try_unfold((self, channel, from), move |(leader, channel, from)| async move {
                 let (frames, next) = leader.frames(&channel, from, form).await?;
-                Ok(Some((frames, (leader, channel, next))))
+                Ok(Some(((frames, next), (leader, channel, next))))
             });
         batches.boxed()
     }
@@ -267,12 +286,12 @@ impl Service for Leader {
             .ok_or_else(|| channel.missing())
     }
 
-    fn control_start(&self) -> Result<Offset, LogError> {
-        self.look(|ledger| ledger.channels[&Channel::Stream(Stream::Control)].bounds.start)
+    fn control_bounds(&self) -> Result<Bounds, LogError> {
+        self.look(|ledger| ledger.channels[&Channel::Stream(Stream::Control)].bounds.clone())
     }
 
     async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {
-        self.submit(Command::Trim(channel.clone(), first)).await?.await.map(drop)
+        self.submit_if_open(Command::Trim(channel.clone(), first)).await?.await.map(drop)
     }
 
     /// The stream's records move to its own files, from which a trim erases them exactly.
