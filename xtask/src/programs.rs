@@ -11,7 +11,7 @@ use crate::jobs::{Job, Pool, quick_test_slots, quick_tests_at_once};
 /// The packages and programs whose tests belong in [`Pool::Compute`].
 const CPU_BOUND: [&str; 4] = ["sim", "engine", "fuzz", "coordinator"];
 
-/// These slow tests count views or members. The cluster relieves a worker that is slower than the others, unless
+/// These slow tests count views or members. The cluster leaves out a worker that is slower than the others, unless
 /// the whole machine is busy.
 const RUN_LAST: [&str; 2] = ["chaos::", "zones::"];
 

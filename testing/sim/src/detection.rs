@@ -155,18 +155,18 @@ fn a_spare_that_has_loaded_joins_within_five_seconds_however_slow_checkpoints_ar
 }
 
 #[test]
-fn a_worker_with_a_tenth_of_a_cpu_is_evicted_within_one_and_a_half_seconds() {
+fn a_worker_with_a_tenth_of_a_cpu_leaves_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let worker = world.live_worker(2).unwrap();
         worker.slowdown.set(10);
-        within(world, 1500, "relief", || !members(world).contains(&2)).await;
+        within(world, 1500, "leaving", || !members(world).contains(&2)).await;
         assert_eq!(members(world).len(), WORKERS - 1);
         worker.slowdown.set(1);
     });
 }
 
 #[test]
-fn a_machine_that_loses_half_of_its_time_is_relieved_within_three_seconds_and_returns() {
+fn a_machine_that_loses_half_of_its_time_is_left_out_within_three_seconds_and_returns() {
     // The first machine also writes the cuts.
     for places in [0..2, 2..4] {
         under_load(3, 12, async move |world| {
@@ -176,7 +176,7 @@ fn a_machine_that_loses_half_of_its_time_is_relieved_within_three_seconds_and_re
                 slow.iter().for_each(|it| world.live_worker(*it).unwrap().slowdown.set(times));
             };
             slow_down(2);
-            within(world, 3000, "relief", || view() > before).await;
+            within(world, 3000, "the handover", || view() > before).await;
             world.sleep_random(6000..6001).await;
             let staying = members(world);
             assert!(staying.len() == 4 && slow.iter().all(|it| !staying.contains(it)));
@@ -188,11 +188,11 @@ fn a_machine_that_loses_half_of_its_time_is_relieved_within_three_seconds_and_re
 }
 
 #[test]
-fn a_worker_with_50_ms_of_delay_is_evicted_within_one_and_a_half_seconds() {
+fn a_worker_with_50_ms_of_delay_leaves_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let delay = NetworkFault::Delay(Node::Worker(2), Duration::from_millis(25));
         world.network.borrow_mut().troubles.push(delay);
-        within(world, 1500, "relief", || !members(world).contains(&2)).await;
+        within(world, 1500, "leaving", || !members(world).contains(&2)).await;
         assert_eq!(members(world).len(), WORKERS - 1);
     });
 }

@@ -177,7 +177,7 @@ mod tests {
             let control = &world.log.borrow().control;
             control.last_cut().unwrap().view == control.view_number()
         };
-        // A relieved worker may join them.
+        // A worker that stood by may join them.
         let is_right = |members: Vec<usize>| {
             survivors.iter().all(|it| members.contains(it))
                 && !lost.iter().any(|it| members.contains(it))
@@ -200,7 +200,7 @@ mod tests {
     }
 
     #[test]
-    fn a_zone_fails_over_without_the_store_just_after_a_relief() {
+    fn a_zone_fails_over_without_the_store_just_after_a_handover() {
         with_standbys(async |world| {
             let slow = world.live_worker(2).unwrap();
             slow.slowdown.set(2);
@@ -270,7 +270,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_relief_nor_the_failover_after_it_needs_the_store() {
+    fn neither_a_handover_nor_the_failover_after_it_needs_the_store() {
         with_standbys(async |world| {
             add_trouble(world, NetworkFault::StuckStore);
             let (slow, began) = (world.live_worker(2).unwrap(), world.scheduler.now());
@@ -314,7 +314,7 @@ mod tests {
     }
 
     #[test]
-    fn a_zone_fails_over_in_two_parts_without_the_store_just_after_a_relief() {
+    fn a_zone_fails_over_in_two_parts_without_the_store_just_after_a_handover() {
         with_standbys(async |world| {
             add_trouble(world, NetworkFault::StuckStore);
             let slow = world.live_worker(2).unwrap();
@@ -390,7 +390,7 @@ mod tests {
     }
 
     #[test]
-    fn a_zone_crumbles_around_a_relief_and_a_return_while_the_store_hangs() {
+    fn a_zone_crumbles_around_a_handover_and_a_return_while_the_store_hangs() {
         with_standbys_for(16, async |world| {
             add_trouble(world, NetworkFault::StuckStore);
             let slow = world.live_worker(2).unwrap();

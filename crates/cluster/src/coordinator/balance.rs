@@ -54,7 +54,7 @@ pub(super) struct Balance {
     /// The same two for standbys.
     standbys: Vec<u64>,
     former_standbys: Claims,
-    /// The partitions that each relieved or evicted worker had, in either role, with its incarnation.
+    /// The partitions that each evicted worker had, in either role, with its incarnation.
     reserves: BTreeSet<(PartitionId, u64)>,
 }
 

@@ -47,12 +47,10 @@ impl Change {
             let condition = health.last_heartbeat(member).map(|it| it.condition);
             condition.is_some_and(|it| it.view < health.number || it.is_redoing())
         };
-        let is_old =
-            |it: &Member| probation.was_evicted(it) || probation.is_resting(it.incarnation);
         let faults = || evicted.iter().map(|(_, fault)| *fault);
         (faults().all(|it| it == Fault::Dead) && health.members.iter().all(has_not_run))
             || (faults().all(|it| ![Fault::Dead, Fault::ENGINE].contains(&it))
-                && health.spares_of(health.version).all(is_old))
+                && health.spares_of(health.version).all(|it| probation.was_evicted(it)))
     }
 }
 
@@ -90,16 +88,13 @@ impl Coordinator {
             return None;
         }
         let mut faults = self.detector.examine(now, &health);
-        let slow = faults.extract_if(.., |(_, symptom)| symptom.evidence == Evidence::LostTime);
-        let slow = Vec::from_iter(slow.map(|(member, _)| member));
-        if health.is_at_home() {
-            self.relief.examine(now, &health, &slow);
-        } else {
-            self.relief.forget();
-        }
+        let slow = Vec::from_iter(faults.extract_if(.., |(_, it)| it.fault == Fault::Slow));
+        self.owners.laggards.examine(now, &health, &slow);
+        faults.extend(slow.into_iter().filter(|(member, symptom)| {
+            symptom.evidence != Evidence::LostTime && !self.owners.can_spare(now, &health, member)
+        }));
         self.probation.put_off(&self.moves.stuck_newcomers(now, &health));
-        let recalled = self.relief.recalled(now, &health, self.probation.resting);
-        let ready = self.probation.examine(now, &health, &recalled);
+        let ready = self.probation.examine(now, &health);
         if let Some(change) = self.failed_upgrade(&health, !faults.is_empty()) {
             return Some(change);
         }
@@ -118,9 +113,7 @@ impl Coordinator {
             .or_else(|| self.recall(now, &health))
             .or_else(|| self.add_memory(&health, &ready))
             .or_else(|| self.upgrade(now, &health, &others))
-            .or_else(|| self.overdue_relief(now, &health))
             .or_else(|| self.resize(&health, ready))
-            .or_else(|| self.relieve(now, &health))
             .or_else(|| self.rebalance(&health))
     }
 
@@ -194,9 +187,8 @@ impl Coordinator {
         members
     }
 
-    /// Adds the relieved workers that hold what the survivors would have to load, since a slow worker is better than
-    /// a pause. If nobody reaches the store, it adds evicted ones too. Returns whether the new view then needs
-    /// nothing from the store.
+    /// If nobody reaches the store, adds the evicted workers that hold what the survivors would have to load.
+    /// Returns whether the new view then needs nothing from the store.
     fn recall_holders(
         &self,
         health: &ClusterHealth<'_>,
@@ -204,22 +196,12 @@ impl Coordinator {
         members: &mut Vec<Member>,
     ) -> bool {
         let Some(view) = health.view else { return false };
-        let resting = self.heartbeats.present().filter(|it| {
-            self.probation.is_resting(it.member.incarnation)
-                && it.member.version == health.version
-                && it.self_check.reaches_log
-                && !it.condition.leaving
-                && members.iter().all(|member| member.name != it.member.name)
-        });
-        let resting = Vec::from_iter(resting.map(|it| it.member.clone()));
         let evicted = if has_store { Vec::new() } else { self.reserve(health, members) };
         let mut is_swap = members.iter().all(|member| health.members.contains(member));
         let lost = (0..).zip(health.members).filter(|(_, member)| !members.contains(member));
         for id in Vec::from_iter(lost.flat_map(|(owner, _)| view.placement.owned_by(owner))) {
             if self.balance.heir(id, members, health).is_none() {
-                let holder = [&resting, &evicted]
-                    .into_iter()
-                    .find_map(|it| self.balance.heir(id, it, health));
+                let holder = self.balance.heir(id, &evicted, health);
                 is_swap &= holder.is_some();
                 members.extend(holder.cloned());
             }
@@ -242,7 +224,9 @@ impl Coordinator {
         }
         // A worker that was taken back for its partitions stays, however slow, until others have them too.
         let is_needed = |(member, symptom): &(&Member, Symptom)| {
-            symptom.fault == Fault::Slow && self.probation.was_recalled(member)
+            symptom.fault == Fault::Slow
+                && (self.probation.was_recalled(member)
+                    || self.owners.laggards.has_stood_by(member))
         };
         if !is_swap
             && faults.iter().all(is_needed)
@@ -303,24 +287,6 @@ impl Coordinator {
             reason: Reason::Recall,
             delay: TUNING.detection.standstill,
         })
-    }
-
-    /// A relief that needs no load does not wait for long behind a resize that does.
-    fn overdue_relief(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Change> {
-        let view = health.view.filter(|_| self.relief.is_overdue(now))?;
-        self.relieve(now, health).filter(|Change { members, .. }| {
-            let slow = (0..).zip(health.members).filter(|(_, member)| !members.contains(member));
-            let mut moved = slow.flat_map(|(owner, _)| view.placement.owned_by(owner));
-            moved.all(|id| self.balance.heir(id, members, health).is_some())
-        })
-    }
-
-    fn relieve(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Change> {
-        let members = self.relief.staying(now, health, self.probation.resting)?;
-        debug_assert!(2 * members.len() > health.members.len(), "most members stay");
-        let slow = health.members.iter().filter(|member| !members.contains(member));
-        let reason = Reason::Relief(slow.map(|member| member.name.clone()).collect());
-        self.is_settled().then_some(Change { members, reason, delay: TUNING.views.eviction_delay })
     }
 
     fn renewal(&self, health: &ClusterHealth<'_>) -> Option<Change> {

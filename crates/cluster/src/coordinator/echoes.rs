@@ -21,6 +21,20 @@ pub(super) struct Lateness {
     /// That of all the members on its machine together, as other machines see them. A worker is a machine
     /// by itself if there is no other.
     pub(super) machine: f32,
+    /// The [worst](Self::worst) of the newest samples.
+    pub(super) last: f32,
+}
+
+impl Lateness {
+    pub(super) fn new(own: f32, machine: f32) -> Self {
+        let averages = Self { own, machine, last: 0.0 };
+        Self { last: averages.worst(), ..averages }
+    }
+
+    /// A single worker's figure rests on few pings, so it counts for half.
+    pub(super) fn worst(&self) -> f32 {
+        self.machine.max(self.own / 2.0)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -60,11 +74,12 @@ impl Echoes {
             let together = median(by_prober.values().map(|(sum, count)| Some(sum / count)));
             for member in machine {
                 let own = median(round_trips(member).into_iter().map(|(_, time)| Some(time)));
-                let new = own.map(|own| Lateness { own, machine: together.unwrap_or(own) });
+                let new = own.map(|own| Lateness::new(own, together.unwrap_or(own)));
                 let old = before.get(&member.incarnation).copied();
                 let mixed = old.zip(new).map(|(old, new)| Lateness {
                     own: old.own + weight * (new.own - old.own),
                     machine: old.machine + weight * (new.machine - old.machine),
+                    last: new.last,
                 });
                 self.lateness.extend(mixed.or(new).or(old).map(|it| (member.incarnation, it)));
             }

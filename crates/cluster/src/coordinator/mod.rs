@@ -13,8 +13,7 @@
 //! 5. admits spares that have been healthy for long enough (`probation`), and releases members that
 //!    were told to stop, once cuts are being made again. This is not urgent, so it is prepared
 //!    first (`moves`);
-//! 6. releases, in the same way, the members whose machine makes them late (`relief`);
-//! 7. moves partitions among the same members, in the same way, if that evens out the load
+//! 6. moves partitions among the same members, in the same way, if that evens out the load
 //!    (`balance`).
 //!
 //! Beside those, it hands the partitions of late members to others that have copies of them (`owners`).
@@ -28,16 +27,16 @@
 
 mod balance;
 mod change;
+mod choice;
 mod demand;
 mod detector;
 mod echoes;
 mod heartbeats;
-mod lateness;
+mod laggards;
 mod moves;
 mod owners;
 mod probation;
 mod proposal;
-mod relief;
 mod room;
 mod versions;
 
@@ -54,9 +53,8 @@ pub use self::detector::{Cause, Fault};
 use self::heartbeats::HeartbeatTable;
 use self::moves::Moves;
 use self::owners::Owners;
-use self::probation::{Departure, Probation};
+use self::probation::Probation;
 pub use self::proposal::{Proposal, Reason};
-use self::relief::Relief;
 use crate::health::awake::AwakeClock;
 use crate::tuning::TUNING;
 use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
@@ -99,7 +97,6 @@ pub struct Coordinator {
     upgrades: Vec<(Upgrade, Duration)>,
     heartbeats: HeartbeatTable,
     detector: Detector,
-    relief: Relief,
     owners: Owners,
     /// The faulty members that stay, since the others could not hold the state.
     irreplaceable: Vec<(String, Fault)>,
@@ -135,7 +132,6 @@ impl Coordinator {
             upgrades: Vec::new(),
             heartbeats: HeartbeatTable::default(),
             detector: Detector::default(),
-            relief: Relief::default(),
             owners: Owners::default(),
             irreplaceable: Vec::new(),
             evidence: Vec::new(),
@@ -195,11 +191,9 @@ impl Coordinator {
                 self.views_since_cut += 1;
                 self.takeovers_since_cut += u32::from(is_takeover);
                 self.pending = None;
-                self.probation.view_changed(now, view, is_live, |worker| {
-                    Departure::of(self.relief.is_slow(worker), self.detector.suspected(worker))
-                });
+                self.probation
+                    .view_changed(now, view, is_live, |worker| self.detector.has_stalled(worker));
                 self.balance.view_changed(view, |worker| self.probation.is_in_reserve(worker));
-                self.relief.view_changed(|worker| self.probation.is_resting(worker));
                 self.detector.view_changed(now, view);
                 self.owners.home_changed(now);
             }
@@ -207,6 +201,9 @@ impl Coordinator {
                 self.moves.handed_over(now);
                 self.views_since_cut += 1;
                 self.owners.handed_over(now, handover);
+                if is_live {
+                    self.owners.adopt_laggards(&self.log, |it| self.detector.suspects_slowness(it));
+                }
             }
             ControlRecord::Cut(cut) => {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
@@ -239,9 +236,7 @@ impl Coordinator {
     /// Whether workers should run a CPU probe, so that one worker's slow probe can be compared with
     /// theirs.
     pub fn wants_cpu_probes(&self) -> bool {
-        self.detector.wants_cpu_probes
-            || self.probation.wants_cpu_probes
-            || self.relief.wants_cpu_probes()
+        self.detector.wants_cpu_probes || self.owners.laggards.wants_cpu_probes
     }
 
     /// The size of the late part for which this worker should test the store, if any.
@@ -301,19 +296,13 @@ impl Coordinator {
                 View { number: view.number + 1, ..back }
             }
             (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
-            (Reason::Eviction(_) | Reason::Relief(_) | Reason::Recall, Some(view)) => {
+            (Reason::Eviction(_) | Reason::Recall, Some(view)) => {
                 self.balance.swap(view, change.members.clone(), &health)
             }
             (_, Some(view)) => self.balance.plan(view, change.members.clone(), &health),
         };
         let record = if change.reason.is_planned() {
-            self.moves.next_record(
-                now,
-                &health,
-                &change.members,
-                matches!(change.reason, Reason::Relief(_)),
-                plan,
-            )?
+            self.moves.next_record(now, &health, &change.members, plan)?
         } else {
             *due = now + TUNING.views.proposal_timeout;
             let follows_outage = change.is_for_outage(&health, &self.probation);
@@ -325,11 +314,14 @@ impl Coordinator {
     }
 
     fn handover(&mut self, now: Duration) -> Option<Proposal> {
+        if !self.is_caught_up() {
+            return None;
+        }
         let wanted = self.pending.as_ref().map(|(change, _)| &change.reason);
         // An owner that is only silent may well come back, and then should not have been evicted.
         let is_open = wanted.is_none_or(|it| it.is_planned() || it.evicts_only_the_living());
         // Handovers that overtake each other's first cuts would stop all commits.
-        let may_propose = is_open && self.is_caught_up() && self.views_since_cut < 2;
+        let may_propose = is_open && self.views_since_cut < 2;
         let health = self.heartbeats.health(self.members.as_ref(), &self.log);
         let is_upgrading = self.moves.is_upgrading(now, &health);
         self.owners.examine(now, &health, &self.log, is_upgrading, may_propose)

@@ -11,8 +11,6 @@
 //! standby may never catch up. That does not hold for a newcomer with less memory for each partition than
 //! any member.
 //!
-//! A relief does not wait for the new standbys, since the relieved workers keep what they have.
-//!
 //! No load holds up the other changes for ever. A newcomer that is stuck, or is small and overdue,
 //! drops out and tries again later. A member that is stuck still commits, and the rest may have no room
 //! for its partitions. So it is not evicted. The move is planned again, and gives it nothing new.
@@ -77,14 +75,12 @@ impl Moves {
         (self.current, self.quiet_until) = (Some(seen), now);
     }
 
-    /// What to append now, if anything, on the way to a view with these members. An urgent move is a relief. It
-    /// waits for no standby, and only briefly for worker 0.
+    /// What to append now, if anything, on the way to a view with these members.
     pub(super) fn next_record(
         &mut self,
         now: Duration,
         health: &ClusterHealth<'_>,
         members: &[Member],
-        is_urgent: bool,
         plan: impl Fn() -> View,
     ) -> Option<ControlRecord> {
         // A view that does not fit, or cannot be loaded, would stop all commits. It is never forced.
@@ -109,7 +105,7 @@ impl Moves {
                     && !is_dead_end(seen) =>
             {
                 let detour = seen.around_stuck_members(now, health);
-                detour.map(ControlRecord::Intent).or_else(|| seen.follow_up(now, health, is_urgent))
+                detour.map(ControlRecord::Intent).or_else(|| seen.follow_up(now, health))
             }
             _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
         }?;
@@ -256,24 +252,13 @@ impl SeenIntent {
             && !view.members.iter().any(|member| self.is_stuck_newcomer(now, member, health))
     }
 
-    fn follow_up(
-        &self,
-        now: Duration,
-        health: &ClusterHealth<'_>,
-        is_urgent: bool,
-    ) -> Option<ControlRecord> {
+    fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
         let has_been_ready = |time| self.ready_since.is_some_and(|since| now - since >= time);
         let is_overdue = has_been_ready(TUNING.views.ready_timeout);
-        let is_prepared = |member| {
-            self.is_prepared(member, health) || (is_urgent && self.holds_gains(member, health))
-        };
+        let is_prepared = |member| self.is_prepared(member, health);
         let has_waited = (is_overdue && view.adds_to(health.members))
-            || has_been_ready(if is_urgent {
-                TUNING.views.resize_delay
-            } else {
-                TUNING.views.intent_timeout
-            })
+            || has_been_ready(TUNING.views.intent_timeout)
             || self.is_overdue_growth(now, health);
         // Only worker 0 knows when another version can take over.
         if has_waited && view.version() == health.version {

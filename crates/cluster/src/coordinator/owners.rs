@@ -7,25 +7,22 @@
 //! Machines that are not late are left out too, since any owner may be the next to turn slow. For that the others
 //! must be able to carry twice the recent peak. The owners widen when [the load needs that](super::demand), and every
 //! member owns its share again once nobody has been late for a while.
+//!
+//! Without teams, any two machines hold all copies of some partition. Only [laggards](super::laggards) are left out
+//! there, and each returns once it has recovered.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochwright_engine::WorkerIndex;
-
+use super::choice::{Choice, FACTOR, MARGIN, holders, is_clearly_later, is_ready, largest_share};
 use super::demand::Demand;
 use super::detector::median;
 use super::echoes::{Echoes, Lateness};
 use super::heartbeats::ClusterHealth;
+use super::laggards::Laggards;
 use super::{Proposal, Reason};
 use crate::tuning::TUNING;
-use crate::{Activity, ControlLog, ControlRecord, Handover, Member, View};
-
-/// One round trip is clearly longer than another if it exceeds this many times that, and `MARGIN` seconds more.
-const FACTOR: f32 = 2.0;
-const MARGIN: f32 = 0.000_5;
-/// More owners are worth a pause only if the largest share is this many times what it would be.
-const WORTHWHILE: f32 = 1.2;
+use crate::{ControlLog, ControlRecord, Handover, Member};
 
 #[derive(Debug, Default)]
 pub(super) struct Owners {
@@ -33,6 +30,10 @@ pub(super) struct Owners {
     /// When some member was last clearly later than the usual one, or the view changed.
     troubled: Duration,
     pub(super) demand: Demand,
+    pub(super) laggards: Laggards,
+    /// Since when every member has had to own its share, however late it is.
+    bound_since: Option<Duration>,
+    has_begun: bool,
     /// Until then, its last proposal may be on its way, or the newest view has yet to earn its pause.
     quiet_until: Duration,
 }
@@ -49,6 +50,49 @@ impl Owners {
         self.demand.owners_changed(now, handover.reason == Reason::Load.to_string());
     }
 
+    /// Takes note of the laggards that a handover names by leaving them out, and of those that it takes back. A team
+    /// also leaves out others.
+    pub(super) fn adopt_laggards(
+        &mut self,
+        log: &ControlLog,
+        is_suspect: impl Fn(&Member) -> bool,
+    ) {
+        let Some((home, newest)) = log.home().zip(log.view()) else { return };
+        let keepers = BTreeSet::from_iter(home.partitions().filter_map(|id| home.owner_of(id)));
+        for member in keepers {
+            let is_left_out = !newest.members.contains(member);
+            let mut machine = home.members.iter().filter(|it| it.machine() == member.machine());
+            let is_suspect = machine.any(&is_suspect);
+            let is_news = match is_left_out {
+                true => home.teams.is_empty() || is_suspect,
+                false => self.bound_since.is_none(),
+            };
+            if is_news {
+                self.laggards.adopt(member, is_left_out, is_suspect);
+            }
+        }
+    }
+
+    /// Whether a handover can do without this slow member, so that it need not be evicted. What forbids handovers
+    /// mostly passes within seconds, and an eviction would not hasten that.
+    pub(super) fn can_spare(
+        &self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+        slow: &Member,
+    ) -> bool {
+        let Some((home, newest)) = health.view.zip(health.newest) else { return false };
+        let is_heir = |at| {
+            let member = &home.members[usize::from(at)];
+            member != slow && !self.laggards.is_severe(member)
+        };
+        let mut owned =
+            newest.index_of(slow).into_iter().flat_map(|it| newest.placement.owned_by(it));
+        let holders = holders(health, home);
+        self.bound_since.is_none_or(|since| now - since < TUNING.detection.max_probation)
+            && owned.all(|id| holders(id, None).into_iter().any(is_heir))
+    }
+
     pub(super) fn examine(
         &mut self,
         now: Duration,
@@ -58,37 +102,50 @@ impl Owners {
         may_propose: bool,
     ) -> Option<Proposal> {
         let (home, newest) = health.view.zip(health.newest)?;
-        if home.teams.is_empty() && health.is_at_home() {
-            return None;
-        }
-        let lateness = self.echoes.examine(now, health)?;
+        let mut lateness = self.echoes.examine(now, health)?;
         let owners = health.members.iter().zip(&lateness).filter(|it| health.is_in_steps(it.0));
         let latest = owners.map(|(_, it)| it.worst()).fold(0.0, f32::max);
         self.demand.examine(now, largest_share(&newest.placement.owners), latest);
         let usual = median(lateness.iter().map(|it| Some(it.machine)))?;
+        let has_teams = !home.teams.is_empty();
+        // A new coordinator may have learned of the last handover only from a checkpoint.
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.adopt_laggards(log, |_| false);
+        }
+        if !has_teams && home.machines() > 1 {
+            self.laggards.note_pings(health.members, &lateness, usual);
+        }
+        let slowdowns = Vec::from_iter(health.members.iter().map(|it| self.laggards.slowdown(it)));
+        for (lateness, slowdown) in lateness.iter_mut().zip(&slowdowns) {
+            let measured = if has_teams { *lateness } else { Lateness::new(usual, usual) };
+            let own = slowdown.map_or(0.0, |it| 2.0 * it * (FACTOR * usual + MARGIN));
+            *lateness = Lateness::new(measured.own.max(own), measured.machine);
+        }
         let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
         if is_anyone_late {
             self.troubled = now;
         }
+        let bond = why_home(health, log, is_upgrading);
+        self.bound_since = bond.and(self.bound_since.or(Some(now)));
         let hears_most = 2 * health.heard.len() > health.members.len();
         let has_run = log.checkpoint().is_some() && log.last_cut()?.view >= log.home()?.number;
         if !(may_propose && hears_most && has_run && now >= self.quiet_until) {
             return None;
         }
-        let is_calm = now - self.troubled >= TUNING.detection.calm;
-        let (owners, reason) = match why_home(health, log, is_upgrading, is_calm) {
+        let is_calm = match has_teams {
+            true => now - self.troubled >= TUNING.detection.calm,
+            false => !is_anyone_late,
+        };
+        let (owners, reason) = match bond.or(is_calm.then_some("nobody is late any more")) {
             Some(why) => {
                 // A member that has stopped would stop every step.
                 let is_everyone_there = health.members.iter().all(|it| is_ready(health, it));
                 let is_due = !health.is_at_home() && is_everyone_there;
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
-            None if home.teams.is_empty() || (health.is_at_home() && !is_anyone_late) => {
-                return None;
-            }
-            None => {
-                Choice::new(health, home, newest, &lateness).improvement(&self.demand, usual)?
-            }
+            None if health.is_at_home() && !is_anyone_late => return None,
+            None => Choice::new(health, home, newest, &lateness, &slowdowns)
+                .improvement(&self.demand, usual)?,
         };
         self.quiet_until = now + TUNING.views.proposal_timeout;
         let record = ControlRecord::Handover(Handover {
@@ -105,7 +162,6 @@ fn why_home(
     health: &ClusterHealth<'_>,
     log: &ControlLog,
     is_upgrading: bool,
-    is_calm: bool,
 ) -> Option<&'static str> {
     let conditions = || health.heard.iter().map(|it| (it.member.machine(), it.condition));
     let doubters = BTreeSet::from_iter(conditions().filter(|it| it.1.doubts_time).map(|it| it.0));
@@ -127,121 +183,6 @@ fn why_home(
                 || log.decisions().has_isolated_retries(),
             "some input may be harming workers",
         ),
-        (is_calm, "nobody is late any more"),
     ];
     reasons.into_iter().find_map(|(applies, why)| applies.then_some(why))
-}
-
-fn is_ready(health: &ClusterHealth<'_>, member: &Member) -> bool {
-    health.heard_from(member).is_some_and(|it| {
-        it.condition.view == health.number
-            && matches!(it.condition.activity, Activity::Running | Activity::Replaying)
-    })
-}
-
-fn is_clearly_later(one: f32, other: f32) -> bool {
-    one > FACTOR * other + MARGIN
-}
-
-impl Lateness {
-    /// A single worker's figure rests on few pings, so it counts for less.
-    fn worst(&self) -> f32 {
-        self.machine.max(self.own / FACTOR)
-    }
-}
-
-/// What a choice of owners is made from. Members are named by their places in the home view.
-struct Choice<'a> {
-    members: &'a [Member],
-    lateness: &'a [Lateness],
-    /// By partition.
-    present: Vec<WorkerIndex>,
-    holders: Vec<Vec<WorkerIndex>>,
-}
-
-impl<'a> Choice<'a> {
-    fn new(
-        health: &ClusterHealth<'_>,
-        home: &'a View,
-        newest: &View,
-        lateness: &'a [Lateness],
-    ) -> Self {
-        let places = Vec::from_iter(newest.members.iter().filter_map(|it| home.index_of(it)));
-        let present =
-            Vec::from_iter(newest.placement.owners.iter().map(|it| places[usize::from(*it)]));
-        // An heir needs the store for cold values, and each turn as an owner would put off its eviction.
-        let has_store = |it| health.heard_from(it).is_some_and(|it| it.self_check.reaches_store);
-        let ready =
-            Vec::from_iter(home.members.iter().map(|it| is_ready(health, it) && has_store(it)));
-        let holders = home.partitions().zip(&present).map(|(id, owner)| {
-            let holds = |at: usize| ready[at] && health.holds(&home.members[at], id);
-            let others = home.holders(id).filter(|it| it == owner || holds(usize::from(*it)));
-            Some(Vec::from_iter(others)).filter(|it| !it.is_empty()).unwrap_or(vec![*owner])
-        });
-        Self { members: &home.members, lateness, holders: holders.collect(), present }
-    }
-
-    /// `usual` is the median lateness.
-    fn improvement(&self, demand: &Demand, usual: f32) -> Option<(Vec<WorkerIndex>, Reason)> {
-        let (best, share) = (self.best(demand, usual), largest_share(&self.present));
-        if demand.is_too_much(share) && WORTHWHILE * largest_share(&best) < share {
-            return Some((best, Reason::Load));
-        }
-        let of = |owner: &WorkerIndex| self.lateness[usize::from(*owner)].worst();
-        let latest = best.iter().map(of).fold(usual / FACTOR, f32::max);
-        let late =
-            BTreeSet::from_iter(self.present.iter().filter(|it| is_clearly_later(of(it), latest)));
-        let names = late
-            .iter()
-            .map(|it| format!("{} ({:.1} ms)", self.members[usize::from(**it)].name, of(it) * 1e3));
-        (!late.is_empty()).then(|| (best, Reason::Lateness(names.collect())))
-    }
-
-    fn best(&self, demand: &Demand, usual: f32) -> Vec<WorkerIndex> {
-        let all = Vec::from_iter(0..self.members.len());
-        let machine = |at: &usize| self.members[*at].machine();
-        let machines = all.chunk_by(|one, other| machine(one) == machine(other));
-        let machines = machines.filter(|it| it.len() < all.len());
-        let machines = machines.map(|it| (self.lateness[it[0]].machine, it));
-        let workers = all.chunks(1).map(|it| (self.lateness[it[0]].worst(), it));
-        let workers = workers.filter(|(lateness, _)| is_clearly_later(*lateness, usual));
-        // A machine stays before a single worker of it does.
-        let mut groups = Vec::from_iter(machines.chain(workers));
-        groups.sort_by(|one, other| other.0.total_cmp(&one.0));
-
-        let mut is_in = vec![true; all.len()];
-        let mut best = self.deal(&is_in).expect("every partition has a holder");
-        for (lateness, group) in groups {
-            let mut without = is_in.clone();
-            group.iter().for_each(|at| without[*at] = false);
-            let times = if is_clearly_later(lateness, usual) { 1.0 } else { 2.0 };
-            let fits = |it: &Vec<_>| demand.fits(times, largest_share(it));
-            if let Some(owners) = self.deal(&without).filter(fits) {
-                (is_in, best) = (without, owners);
-            }
-        }
-        best
-    }
-
-    /// Gives each partition to the member that stores it, or else to its holder that has the fewest.
-    fn deal(&self, is_in: &[bool]) -> Option<Vec<WorkerIndex>> {
-        let mut counts = vec![0; is_in.len()];
-        self.holders.iter().for_each(|it| counts[usize::from(it[0])] += 1);
-        let owners = self.holders.iter().map(|holders| {
-            if is_in[usize::from(holders[0])] {
-                return Some(holders[0]);
-            }
-            let others = holders.iter().map(|it| usize::from(*it)).filter(|it| is_in[*it]);
-            let owner = others.min_by_key(|it| counts[*it])?;
-            counts[owner] += 1;
-            Some(owner as WorkerIndex)
-        });
-        owners.collect()
-    }
-}
-
-fn largest_share(owners: &[WorkerIndex]) -> f32 {
-    let mut counts = vec![0_u32; owners.iter().max().map_or(0, |it| usize::from(*it) + 1)];
-    owners.iter().for_each(|it| counts[usize::from(*it)] += 1);
-    counts.into_iter().max().unwrap_or(0) as f32 / owners.len() as f32
 }

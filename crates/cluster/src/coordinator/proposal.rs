@@ -20,11 +20,11 @@ pub enum Reason {
     Upgrade,
     FailedUpgrade,
     Resize,
-    /// These members are slow, and hand their work to the others.
-    Relief(Vec<String>),
     Imbalance(Imbalance),
     /// These owners are late, and others have copies of their partitions.
     Lateness(Vec<String>),
+    /// Some members are no longer late, and others still are.
+    Recovery,
     /// The owners have too much to do.
     Load,
     /// Every member should own what it stores, for this reason.
@@ -34,7 +34,7 @@ pub enum Reason {
 impl Reason {
     /// Whether its view is prepared by an intent.
     pub(super) fn is_planned(&self) -> bool {
-        matches!(self, Self::Upgrade | Self::Resize | Self::Relief(_) | Self::Imbalance(_))
+        matches!(self, Self::Upgrade | Self::Resize | Self::Imbalance(_))
     }
 
     pub(super) fn evicts_only_the_living(&self) -> bool {
@@ -59,12 +59,12 @@ impl fmt::Display for Reason {
                 f.write_str("going back, since the new version's workers failed")
             }
             Self::Resize => f.write_str("workers are joining or leaving"),
-            Self::Relief(names) => write!(f, "relieving slow workers: {}", names.join(" ")),
             Self::Lateness(names) => {
                 let (named, more) = names.split_at(names.len().min(3));
                 write!(f, "steps waited for {}", named.join(", "))?;
                 if more.is_empty() { Ok(()) } else { write!(f, " and {} more", more.len()) }
             }
+            Self::Recovery => f.write_str("some workers have recovered, and others are still slow"),
             Self::Load => f.write_str("the load needs more owners"),
             Self::Home(why) => write!(f, "every member owns its share again, since {why}"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),

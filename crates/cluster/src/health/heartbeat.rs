@@ -148,9 +148,6 @@ pub struct Load {
     pub held_bytes: u64,
     /// The work per second of each partition that had any.
     pub work: Vec<(PartitionId, f32)>,
-    /// On a hub: for each other hub's incarnation, the share of the time that it waited for that one alone.
-    /// Whoever receives the frames measures it.
-    pub waits: Vec<(u64, f32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

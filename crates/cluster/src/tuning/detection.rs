@@ -54,13 +54,10 @@ pub struct Detection {
     pub(crate) lag_factor: u32,
     /// A thread is starved if its work takes this many times its CPU time.
     pub(crate) slowdown: f32,
-    /// A worker can be relieved if it loses this share of its time, beyond twice the usual share, and its
+    /// A worker is held back if it loses this share of its time, beyond twice the usual share, and its
     /// CPU probes take `held_back` times as long as the usual one.
     pub(crate) lost_time: f32,
     pub(crate) held_back: f32,
-    /// So can a machine, if the others wait for it alone for this share of their time, and most
-    /// of its workers lose half as much of their own, beyond `held_back` times the usual share.
-    pub(crate) late: f32,
     /// The CPU time of a CPU probe: several time slices of a scheduler, and more than two periods'
     /// quota at a tenth of a CPU.
     pub cpu_probe: Duration,
@@ -98,7 +95,6 @@ pub(super) const DETECTION: Detection = Detection {
     slowdown: 3.0,
     lost_time: 0.15,
     held_back: 1.5,
-    late: 0.07,
     cpu_probe: ms(25),
     test_bytes: 10_000,
     min_save_rate: 10 << 20,

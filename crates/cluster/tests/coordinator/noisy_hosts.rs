@@ -1,4 +1,4 @@
-//! Relief where every machine is slow now and then. `journal/relief.md` derives the models.
+//! Handovers where every machine is slow now and then. `journal/relief.md` derives the models.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::rig::Rig;
+use crate::slow_machines::rig;
 
 const MACHINES: usize = 12;
 const WORKERS: usize = 3;
@@ -21,7 +22,7 @@ struct Hosts {
 
 impl Hosts {
     fn new(seed: u64) -> Self {
-        let rig = Rig::running_on_machines(MACHINES * WORKERS, WORKERS).quiet();
+        let rig = rig(MACHINES * WORKERS, WORKERS);
         Self { rig, rng: StdRng::seed_from_u64(seed), levels: [0.0; MACHINES], stopped: None }
     }
 
@@ -39,7 +40,6 @@ impl Hosts {
                 let lost = if members.contains(&(machine * WORKERS + place)) { lost } else { 0.0 };
                 let share = 1.0 - lost * if place == 0 { 1.9 } else { 1.0 };
                 (worker.engine_share, worker.cpu_probe_share) = (share, share);
-                worker.lateness = 4.0 * (lost - 0.028) as f32;
                 if self.stopped == Some(machine) {
                     // It is just short of being evicted.
                     (worker.engine_share, worker.cpu_probe_share) = (0.56, 0.35);
@@ -74,7 +74,7 @@ impl Hosts {
 
 /// For two minutes, six workers lose a fifth of their time, and one after another loses far more.
 fn views_in_a_crowd(workers_a_machine: usize, seed: u64) -> u64 {
-    let mut rig = Rig::running_on_machines(6, workers_a_machine).quiet();
+    let mut rig = rig(6, workers_a_machine);
     let mut rng = StdRng::seed_from_u64(seed);
     let turn = |_| {
         let unlucky = rng.random_range(0..6);
@@ -101,14 +101,14 @@ fn noisy_hosts_cost_under_two_views_a_minute_and_a_stopped_machine_goes_within_t
 }
 
 #[test]
-fn a_machine_that_is_crowded_for_everyone_relieves_nobody() {
+fn a_machine_that_is_crowded_for_everyone_hands_nothing_over() {
     assert_eq!(views_in_a_crowd(6, 0), 0);
 }
 
 /// A real process that is stopped for two thirds of the time reports a loss of only 44%.
 #[test]
 fn a_stopped_worker_goes_although_its_loss_stands_out_only_now_and_then() {
-    let mut rig = Rig::running_on_machines(6, 1).quiet();
+    let mut rig = rig(6, 1);
     rig.workers.iter_mut().for_each(|it| it.engine_share = 0.8);
     assert_eq!(rig.run(3000), 0);
     (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (0.56, 0.35);
@@ -123,7 +123,7 @@ fn a_stopped_worker_goes_although_its_loss_stands_out_only_now_and_then() {
 #[test]
 fn a_stopped_worker_goes_although_the_others_keep_losing_a_fifth_of_their_time() {
     for share in [0.85, 0.8, 0.75] {
-        let mut rig = Rig::running_on_machines(6, 1).quiet();
+        let mut rig = rig(6, 1);
         rig.workers.iter_mut().for_each(|it| (it.engine_share, it.cpu_probe_share) = (share, 0.95));
         assert_eq!(rig.run(3000), 0);
         (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (0.56, 0.35);
@@ -135,7 +135,7 @@ fn a_stopped_worker_goes_although_the_others_keep_losing_a_fifth_of_their_time()
 /// It has the hot key, so it loses the most time. Its probes are slow only for a moment.
 #[test]
 fn a_busy_worker_in_such_a_crowd_stays() {
-    let mut rig = Rig::running_on_machines(6, 1).quiet();
+    let mut rig = rig(6, 1);
     rig.workers.iter_mut().for_each(|it| (it.engine_share, it.cpu_probe_share) = (0.8, 0.95));
     rig.workers[0].engine_share = 0.56;
     for _ in 0..20 {

@@ -36,8 +36,6 @@ pub(crate) struct Worker {
     pub(crate) oversleep: Duration,
     pub(crate) engine_share: f64,
     pub(crate) cpu_probe_share: f64,
-    /// The share of their time for which the hubs of other machines wait for it alone.
-    pub(crate) lateness: f32,
     /// How long after a view it first reports its load in that view.
     pub(crate) load_delay: Duration,
     pub(crate) stuck: Option<Activity>,
@@ -211,7 +209,6 @@ impl Rig {
             oversleep: Duration::ZERO,
             engine_share: 1.0,
             cpu_probe_share: 1.0,
-            lateness: 0.0,
             load_delay: Duration::ZERO,
             stuck: None,
             wait: Wait::default(),
@@ -458,10 +455,6 @@ impl Rig {
             self.workers[i].view = self.log.view_number();
             self.workers[i].liveness.set_view(now, self.log.home().expect("there is a view"));
         }
-        let machine = self.workers[i].member.machine();
-        let late =
-            self.workers.iter().filter(|it| it.lateness > 0.0 && it.member.machine() != machine);
-        let waits = Vec::from_iter(late.map(|it| (it.member.incarnation, it.lateness)));
         let worker = &mut self.workers[i];
         let activity = match self.log.view().and_then(|view| view.index_of(&worker.member)) {
             Some(_) => worker.stuck.unwrap_or(Activity::Running),
@@ -486,7 +479,7 @@ impl Rig {
             let (busy, work) =
                 self.work.as_ref().map(|work| (1.0, owned(work))).unwrap_or_default();
             let held_bytes = self.held_bytes / view.members.len() as u64;
-            worker.liveness.set_load(Load { view: view.number, busy, held_bytes, work, waits });
+            worker.liveness.set_load(Load { view: view.number, busy, held_bytes, work });
         }
     }
 

@@ -106,32 +106,18 @@ fn assert_equal_shares(rig: &Rig) {
 }
 
 #[test]
-fn a_failover_a_relief_and_a_return_leave_equal_shares_and_need_no_load() {
-    for (workers, each, is_dead) in [(6, 1, true), (24, 8, true), (4, 2, true), (12, 4, false)] {
+fn a_failover_leaves_equal_shares_and_needs_no_load() {
+    for (workers, each) in [(6, 1), (24, 8), (4, 2)] {
         let mut rig = Rig::running_on_machines(workers, each).quiet();
         rig.workers.iter_mut().for_each(|worker| worker.keeps_standbys = true);
         rig.run(500);
         let before = rig.view().clone();
-        if is_dead {
-            rig.kill(0);
-        } else {
-            (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (0.6, 0.6);
-        }
+        rig.kill(0);
         assert_eq!(rig.run(3000), 1);
-        let during = rig.view().clone();
-        for ((owner, standby), (now, _)) in pairs(&before).zip(pairs(&during)) {
+        for ((owner, standby), (now, _)) in pairs(&before).zip(pairs(rig.view())) {
             assert!(now == owner || now == standby);
         }
         assert_equal_shares(&rig);
-        if !is_dead {
-            (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (1.0, 1.0);
-            assert_eq!(rig.run(20_000), 1);
-            let history = pairs(&before).zip(pairs(&during)).zip(pairs(rig.view()));
-            for (((first, _), (owner, standby)), (now, _)) in history {
-                assert!([first, owner, standby].contains(&now));
-            }
-            assert_equal_shares(&rig);
-        }
     }
 }
 

@@ -59,10 +59,10 @@ fn returns_need_no_load_and_keep_standbys_even() {
     let mut rig = small_rig();
     for slow in [0, 4, 8, 1, 5] {
         let first = rig.view().clone();
-        (rig.workers[slow].engine_share, rig.workers[slow].cpu_probe_share) = (0.6, 0.6);
+        rig.frozen = vec![Node::Worker(slow)];
         assert_eq!(rig.run(3000), 1);
         let during = rig.view().clone();
-        (rig.workers[slow].engine_share, rig.workers[slow].cpu_probe_share) = (1.0, 1.0);
+        rig.frozen.clear();
         assert_eq!(rig.run(15_000), 1);
         let view = rig.view();
         for id in 0..1024 {

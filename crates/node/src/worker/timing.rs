@@ -73,9 +73,6 @@ impl EpochTimer {
 pub(super) struct StepStragglers {
     members: Vec<Member>,
     open: BTreeMap<StepId, LastFrame>,
-    /// The sum of each peer's margins, and since when.
-    waits: BTreeMap<WorkerIndex, Duration>,
-    waits_since: Duration,
 }
 
 struct LastFrame {
@@ -96,19 +93,8 @@ pub(super) struct Straggler<'a> {
 impl StepStragglers {
     pub(super) fn received(&mut self, frame: &PeerFrame, now: Duration) {
         if frame.hop == Hop::Row {
-            self.waits.entry(frame.from).or_default();
             self.note(frame.step, Some(frame.from), now);
         }
-    }
-
-    /// The shares of the time since the last call, as in [`Load::waits`](epochwright_cluster::Load::waits).
-    pub(super) fn take_waits(&mut self, now: Duration) -> Vec<(u64, f32)> {
-        let elapsed = now - std::mem::replace(&mut self.waits_since, now);
-        let waits = std::mem::take(&mut self.waits).into_iter().filter_map(|(peer, waited)| {
-            let share = waited.div_duration_f32(elapsed).min(1.0);
-            Some((self.members.get(usize::from(peer))?.incarnation, share))
-        });
-        waits.collect()
     }
 
     pub(super) fn sent(&mut self, frame: &PeerFrame) {
@@ -139,13 +125,11 @@ impl StepStragglers {
         match observation {
             Observation::View(view) => {
                 self.members.clone_from(&view.members);
-                self.waits.clear();
                 None
             }
             Observation::Step { step, .. } => {
                 let last = self.open.remove(step)?;
                 let margin = last.margin.filter(|margin| !margin.is_zero())?;
-                *self.waits.entry(last.from?).or_default() += margin;
                 let peer = &self.members.get(usize::from(last.from?))?.name;
                 Some(Straggler { step: step.step, peer, margin })
             }
@@ -173,19 +157,6 @@ mod tests {
         }
         let straggler = stragglers.record(&Observation::Step { step, at: Duration::ZERO })?;
         Some((straggler.peer.into(), straggler.margin.as_millis()))
-    }
-
-    #[test]
-    fn waits_are_shares_of_the_time_since_they_were_last_taken() {
-        let members = (7..9).map(|incarnation| Member { incarnation, ..Member::default() });
-        let mut stragglers = StepStragglers { members: members.collect(), ..Default::default() };
-        let (step, ms) = (StepId::default(), Duration::from_millis);
-        stragglers.take_waits(ms(100));
-        stragglers.note(step, None, ms(110));
-        stragglers.note(step, Some(1), ms(135));
-        stragglers.record(&Observation::Step { step, at: Duration::ZERO });
-        assert_eq!(stragglers.take_waits(ms(200)), [(8, 0.25)]);
-        assert_eq!(stragglers.take_waits(ms(300)), []);
     }
 
     #[test]

@@ -92,7 +92,7 @@ impl Client {
     }
 
     /// The shares of a cluster that must have this many workers by now. A busy machine can get a live
-    /// worker evicted or relieved at any time, so if such a worker is missing, this waits until it is back.
+    /// worker evicted or left out at any time, so if such a worker is missing, this waits until it is back.
     pub(crate) fn shares_of(&self, workers: usize, cluster: &Cluster) -> Vec<u64> {
         let mut is_excused = false;
         eventually("an evicted worker to rejoin", || {
@@ -129,11 +129,11 @@ fn coordinators_logs(cluster: &Cluster) -> String {
     coordinators.map(|it| fs::read_to_string(&it.log_file).unwrap()).collect()
 }
 
-/// The names of the running workers that a coordinator has evicted or relieved.
+/// The names of the running workers that a coordinator has evicted, or has left out of the steps.
 fn removed_alive(cluster: &Cluster) -> Vec<String> {
     let logs = coordinators_logs(cluster);
-    let reliefs = logs.lines().filter_map(|line| line.split_once(": relieving slow workers: "));
-    let words = reliefs.flat_map(|(_, rest)| rest.split(' ').take_while(|it| !it.contains('=')));
+    let handovers = logs.lines().filter_map(|line| line.split_once(": steps waited for "));
+    let words = handovers.flat_map(|(_, rest)| rest.split(' '));
     words.map(String::from).chain(evicted_alive(cluster)).collect()
 }
 

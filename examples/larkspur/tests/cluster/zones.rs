@@ -14,7 +14,7 @@ use epochwright_local::{Role, processes, wait_until};
 use larkspur_bench::{Options, Phase, Report, Workload};
 use serde_json::Value;
 
-use crate::client::{Client, eventually, evicted_alive};
+use crate::client::{Client, eventually};
 use crate::start;
 
 const WORKERS: usize = 6;
@@ -82,14 +82,18 @@ fn while_slow<T: Send>(pid: u32, watch: impl FnOnce() -> T + Send) -> T {
     })
 }
 
-/// Slows a worker until it has left the view in a planned move. It is slow enough to be evicted instead, and is
-/// then slowed again once it is back.
-fn relieve(cluster: &Cluster, worker: &str) {
-    let has_left = || members(cluster).iter().all(|it| it != worker).then_some(());
-    eventually("a planned move", || {
-        let evictions = evicted_alive(cluster).len();
-        while_slow(cluster.pid(worker).unwrap(), || eventually("a relief", has_left));
-        if evicted_alive(cluster).len() == evictions {
+/// Slows a worker until it has handed its partitions over. A busy host can prolong one stop until the worker is
+/// evicted as silent, and it is then slowed again once it is back.
+fn hand_over(cluster: &Cluster, worker: &str) {
+    let has_left = || {
+        let status = Client::of(cluster, 0).get("/v1/status").body;
+        let lists =
+            |key: &str| status[key].as_array().unwrap().iter().any(|it| it["name"] == worker);
+        (!lists("workers")).then(|| lists("members"))
+    };
+    eventually("a handover", || {
+        let pid = cluster.pid(worker).unwrap();
+        if while_slow(pid, || eventually("the slow worker to leave the steps", has_left)) {
             return Some(());
         }
         await_standbys(cluster);
@@ -191,15 +195,15 @@ fn a_settled_cluster_sells_without_a_zone_and_the_store() {
 
 #[test]
 #[ignore = "slow: runs Ceph"]
-fn a_cluster_sells_without_a_zone_and_the_store_just_after_a_relief() {
-    lose_each_zone(|cluster, zone| relieve(cluster, &format!("worker-{}", zone + 1)));
+fn a_cluster_sells_without_a_zone_and_the_store_just_after_a_handover() {
+    lose_each_zone(|cluster, zone| hand_over(cluster, &format!("worker-{}", zone + 1)));
 }
 
 #[test]
 #[ignore = "slow: runs Ceph"]
-fn a_cluster_sells_without_the_store_if_a_zone_goes_in_two_views_after_a_relief() {
+fn a_cluster_sells_without_the_store_if_a_zone_goes_in_two_views_after_a_handover() {
     lose_each_zone(|cluster, zone| {
-        relieve(cluster, &format!("worker-{}", zone + 1));
+        hand_over(cluster, &format!("worker-{}", zone + 1));
         let first = format!("worker-{zone}");
         for node in &cluster.manifest().processes {
             if node.name == first || node.name.starts_with("store-gateway") {
@@ -231,7 +235,7 @@ fn a_cluster_sells_without_a_zone_and_the_store_just_after_an_eviction() {
 #[test]
 #[ignore = "slow: nine machines"]
 fn a_team_sells_and_takes_checkpoints_without_its_slow_machine() {
-    // Teams need nine machines, and a busy host can get some relieved.
+    // Teams need nine machines, and a busy host can get some evicted.
     let (_dir, mut cluster) = start(&["--no-restart", "--workers", "12"]);
     let tell_coordinators = |signal: &str| {
         for node in cluster.manifest().with_role(Role::Coordinator) {

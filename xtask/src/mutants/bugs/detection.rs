@@ -114,15 +114,19 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/coordinator/change.rs", "room(faults) < Room::Enough", "false")],
     },
     Mutant {
-        bug: "a worker that is only busy is relieved",
-        edits: &[("cluster/src/coordinator/detector/slowness.rs", "Some(usual * factor)", "None")],
+        bug: "a worker that is only busy is left out",
+        edits: &[("cluster/src/coordinator/detector/slowness.rs", "> TUNING.detection.held_back))", "> 0.0))")],
     },
     Mutant {
-        bug: "a relieved worker returns while it is still slow",
-        edits: &[("cluster/src/coordinator/probation.rs", "baseline.has_recovered(spare)", "true")],
+        bug: "a laggard returns while it is still slow",
+        edits: &[("cluster/src/coordinator/laggards.rs", "!baseline.has_recovered(member)", "false")],
     },
     Mutant {
-        bug: "one slow worker after another is relieved",
-        edits: &[("cluster/src/coordinator/change.rs", "self.probation.resting)?", "0)?")],
+        bug: "a slow worker is evicted although others have its partitions",
+        edits: &[("cluster/src/coordinator/change.rs", "!self.owners.can_spare(now, &health, member)", "!(self.owners.can_spare(now, &health, member) && false)")],
+    },
+    Mutant {
+        bug: "a late owner's long epochs widen the owners",
+        edits: &[("cluster/src/coordinator/demand.rs", "* round_trip)", "* round_trip * 0.0)")],
     },
 ];

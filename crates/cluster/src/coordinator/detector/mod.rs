@@ -91,9 +91,10 @@ impl Detector {
     ) -> Vec<(&'a Member, Symptom)> {
         let baseline = Baseline::of(health);
         let mut found = probes::examine(now, health, &baseline);
-        // Beside members that own nothing, every owner would seem to lose much time.
-        self.wants_cpu_probes = health.is_at_home() && baseline.wants_cpu_probes();
-        found.retain(|it| it.symptom.evidence != Evidence::LostTime || health.is_at_home());
+        // A team that has handed over goes by pings alone, since probes would disturb its owners.
+        let is_probed = health.is_at_home() || health.view.is_some_and(|it| it.teams.is_empty());
+        self.wants_cpu_probes = is_probed && baseline.wants_cpu_probes();
+        found.retain(|it| it.symptom.evidence != Evidence::LostTime || is_probed);
         found.extend(self.waits.examine(now, health));
         self.testers.observe(now, health);
         found.extend(self.saves.examine(now, health, &self.since, &self.testers));
@@ -177,9 +178,14 @@ impl Detector {
             || self.since.keys().any(|(_, symptom)| symptom.evidence == Evidence::DisputedLink)
     }
 
-    /// What this worker may be about to be evicted for.
-    pub(super) fn suspected(&self, worker: u64) -> impl Iterator<Item = Symptom> {
-        self.suspects.keys().filter(move |case| case.0 == worker).map(|case| case.1)
+    pub(super) fn suspects_slowness(&self, member: &Member) -> bool {
+        self.suspects.keys().any(|case| case.0 == member.incarnation && case.1.fault == Fault::Slow)
+    }
+
+    /// Whether this worker may be about to be evicted for a fault that a spare's probes would not show.
+    pub(super) fn has_stalled(&self, worker: u64) -> bool {
+        let mut symptoms = self.suspects.keys().filter(|case| case.0 == worker);
+        symptoms.any(|(_, it)| it.evidence >= Evidence::Wait || it.fault == Fault::TooSmall)
     }
 
     /// Why a member that has just been found faulty was, in words for the log.

@@ -11,13 +11,12 @@
 //!   favours threads that sleep often, and so starves exactly the worker with the hot key. A slow
 //!   probe makes the other workers run one too.
 //!
-//! A worker that is far behind in either is evicted. One that loses a good part of its time, and whose
-//! CPU probes confirm that, is only [relieved](crate::coordinator::relief) of its work.
+//! A worker that is far behind in either is evicted, unless others have its partitions. One that loses a good part of
+//! its time, and whose CPU probes confirm that, never is. Both are [laggards](crate::coordinator::laggards).
 
 use std::time::Duration;
 
 use crate::coordinator::heartbeats::ClusterHealth;
-use crate::coordinator::lateness::SEVERE;
 use crate::tuning::TUNING;
 use crate::{Heartbeat, Member};
 
@@ -27,18 +26,20 @@ pub(in crate::coordinator) struct Baseline<'a> {
     lag: Option<Duration>,
     round_trip: Option<Duration>,
     slowdown: Option<f32>,
-    pub(crate) lost_time: f32,
+    /// That of the owners, since the others have little to lose.
+    lost_time: f32,
 }
 
 impl<'a> Baseline<'a> {
     pub(in crate::coordinator) fn of(health: &'a ClusterHealth<'a>) -> Self {
         let self_check = || health.heard.iter().map(|member| member.self_check);
+        let owners = health.heard.iter().filter(|it| health.is_in_steps(&it.member));
         Self {
             health,
             lag: median(health.members.iter().map(|member| lag(health, member))),
             round_trip: median(self_check().map(|it| it.round_trip)),
             slowdown: median(self_check().map(|it| it.cpu_probe_slowdown)),
-            lost_time: median(self_check().map(|it| Some(it.lost_time))).unwrap_or_default(),
+            lost_time: median(owners.map(|it| Some(it.self_check.lost_time))).unwrap_or_default(),
         }
     }
 
@@ -56,66 +57,35 @@ impl<'a> Baseline<'a> {
 
     /// Whether its machine makes it late, while most members get a CPU when they need one.
     pub(super) fn is_held_back(&self, member: &Heartbeat) -> bool {
-        let factor = TUNING.detection.held_back;
-        self.loses_time(member)
-            && self.slowdown.is_some_and(|usual| {
-                usual < factor && member.self_check.cpu_probe_slowdown > Some(usual * factor)
-            })
+        self.slowdown.is_some_and(|usual| usual < TUNING.detection.held_back)
+            && (self.seems_stopped(member)
+                || (self.loses_time(member)
+                    && self.slowdown_of(&member.member) > TUNING.detection.held_back))
     }
 
-    /// The seconds that it loses for each second of work, if that stands out.
-    pub(crate) fn lost_time_cost(&self, member: &Heartbeat) -> f32 {
-        let lost = member.self_check.lost_time.min(1.0);
-        if self.loses_time(member) { (lost - self.lost_time) / (1.0 - lost) } else { 0.0 }
+    /// A process that is often stopped sees only a part of its loss, which need not be twice the usual one.
+    fn seems_stopped(&self, member: &Heartbeat) -> bool {
+        member.self_check.lost_time > TUNING.detection.lost_time + self.lost_time
+            && self.slowdown_of(&member.member) > 2.0
     }
 
-    /// The same by its CPU probes, if they show that its machine is the cause.
-    pub(crate) fn probe_cost(&self, member: &Heartbeat) -> f32 {
-        let probes = member.self_check.cpu_probe_slowdown.zip(self.slowdown);
-        probes.filter(|_| self.is_held_back(member)).map_or(0.0, |(own, usual)| own / usual - 1.0)
+    /// How many times longer than the usual one its last CPU probe took.
+    pub(crate) fn slowdown_of(&self, member: &Member) -> f32 {
+        let own = self.health.heard_from(member).and_then(|it| it.self_check.cpu_probe_slowdown);
+        own.zip(self.slowdown).map_or(1.0, |(own, usual)| own / usual)
     }
 
-    /// The same, if its probes take over twice the usual time and it loses clearly more time than is usual. A
-    /// process that is often stopped sees only a part of its loss, which need not be twice the usual one.
-    ///
-    /// While most probes are slow, they show no more than that it has not recovered.
-    pub(crate) fn severe_probe_cost(&self, member: &Heartbeat) -> Option<f32> {
-        let usual = self.slowdown?;
-        let cost = member.self_check.cpu_probe_slowdown? / usual - 1.0;
-        let loses_more = member.self_check.lost_time > TUNING.detection.lost_time + self.lost_time;
-        (loses_more && cost > SEVERE).then_some(if usual < TUNING.detection.held_back {
-            cost
-        } else {
-            SEVERE
-        })
+    /// Whether a laggard is at most half as far behind as would make it one.
+    pub(crate) fn has_recovered(&self, member: &Member) -> bool {
+        self.slowdown_of(member) <= TUNING.detection.held_back.midpoint(1.0)
     }
 
-    /// Whether at least half of a machine's members lose much time.
+    /// Whether at least half of a machine's members lose much time, or most have slow probes.
     pub(crate) fn is_crowded(&self, machine: &[&Member]) -> bool {
         let heard = machine.iter().filter_map(|it| self.health.heard_from(it));
         let losers = heard.filter(|it| it.self_check.lost_time > TUNING.detection.lost_time);
-        2 * losers.count() >= machine.len()
-    }
-
-    /// Whether a relieved worker is at most half as far behind as would get it relieved again.
-    pub(crate) fn has_recovered(&self, spare: &Heartbeat) -> bool {
-        let limit = self.slowdown.unwrap_or(1.0) * TUNING.detection.held_back.midpoint(1.0);
-        spare.self_check.cpu_probe_slowdown <= Some(limit)
-    }
-
-    /// Whether most of these members have CPU probes with which they would not be let back in.
-    pub(crate) fn are_probes_slow(&self, machine: &[&Member]) -> bool {
-        let heard = machine.iter().filter_map(|it| self.health.heard_from(it));
-        2 * heard.filter(|it| !self.has_recovered(it)).count() > machine.len()
-    }
-
-    /// Whether most of a machine's members get clearly less CPU time than is usual. A host that wakes its
-    /// guest late does not slow a probe, so lost time counts too, if too many lose it for work to explain.
-    pub(crate) fn lacks_cpu(&self, machine: &[&Member]) -> bool {
-        let limit = TUNING.detection.held_back * self.lost_time + TUNING.detection.late / 2.0;
-        let heard = machine.iter().filter_map(|it| self.health.heard_from(it));
-        let losers = heard.filter(|it| it.self_check.lost_time > limit).count();
-        self.are_probes_slow(machine) || (losers > 2 && 2 * losers > machine.len())
+        let slow = machine.iter().filter(|it| !self.has_recovered(it));
+        2 * losers.count() >= machine.len() || 2 * slow.count() > machine.len()
     }
 
     /// Probes take CPU time from the calls, so they are run only when some member stands out.
@@ -124,7 +94,7 @@ impl<'a> Baseline<'a> {
         let mut members = self.health.heard.iter();
         members.any(|it| {
             self.loses_time(it)
-                || self.severe_probe_cost(it).is_some()
+                || self.seems_stopped(it)
                 || it.self_check.cpu_probe_slowdown > Some(limit)
         })
     }

@@ -47,7 +47,7 @@ impl LoadMeter {
             let held =
                 cx.engine.partitions().map(|it| (it.fixed_bytes() - it.reply_bytes()) as u64);
             let (view, held_bytes) = (cx.history.view_number(), held.sum());
-            let load = Load { view, busy, held_bytes, work, waits: Vec::new() };
+            let load = Load { view, busy, held_bytes, work };
             cx.effects.push_back(Effect::Observe(Observation::Load(load)));
         }
         self.busy_permille

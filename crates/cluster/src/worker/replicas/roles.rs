@@ -2,8 +2,8 @@
 //!
 //! It must hold those that it owns or stores, and those that a planned view would give it. Standbys get the memory
 //! for state that is left: first those of this view, with third copies last, then those of the planned one. A worker that is no member
-//! keeps what it has as standbys, for as long as it can follow them. So one that was evicted by mistake, or
-//! relieved, gets its partitions back without the store.
+//! keeps what it has as standbys, for as long as it can follow them. So one that was evicted by mistake
+//! gets its partitions back without the store.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
