@@ -112,6 +112,11 @@ impl Demand {
         self.recent.iter().all(|(_, it)| it.is_backlogged)
     }
 
+    /// Whether the load has lately been more than one worker could do.
+    pub(super) fn is_heavy(&self) -> bool {
+        self.peak > 1.0
+    }
+
     /// Whether the owners have too much to do, if the largest has this share.
     pub(super) fn is_too_much(&self, share: f32) -> bool {
         self.is_strained || self.busy * share > TUNING.placement.busy as f32

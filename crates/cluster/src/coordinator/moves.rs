@@ -148,14 +148,6 @@ impl SeenIntent {
         })
     }
 
-    fn holds_gains(&self, member: &Member, health: &ClusterHealth<'_>) -> bool {
-        let view = &self.intent.view;
-        let owns = |id| health.view.and_then(|it| it.owner_of(id)) == Some(member);
-        let mut planned =
-            view.index_of(member).into_iter().flat_map(|it| view.placement.owned_by(it));
-        health.is_heard(member) && planned.all(|id| owns(id) || health.holds(member, id))
-    }
-
     fn is_stuck_newcomer(
         &self,
         now: Duration,

@@ -133,6 +133,8 @@ impl Owners {
             return None;
         }
         let is_calm = match has_teams {
+            // Under load the pause delays many calls, and the trouble is likely to be back soon.
+            true if self.demand.is_heavy() => now - self.troubled >= 10 * TUNING.detection.calm,
             true => now - self.troubled >= TUNING.detection.calm,
             false => !is_anyone_late,
         };

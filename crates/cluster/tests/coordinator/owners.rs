@@ -45,6 +45,16 @@ fn a_late_machine_is_left_out_within_a_second_and_owns_its_share_again_after_a_c
 }
 
 #[test]
+fn under_load_the_calm_must_last_two_minutes() {
+    let mut rig = rig();
+    rig.busy_workers = 2.0;
+    delay(&mut rig, 4, 4);
+    assert_eq!(rig.run(1000), 1);
+    delay(&mut rig, 4, 0);
+    assert_eq!((rig.run(115_000), rig.run(10_000), owning(&rig).len()), (0, 1, 12));
+}
+
+#[test]
 fn machines_that_are_nearly_as_quick_or_all_as_late_keep_equal_shares() {
     let mut rig = rig();
     delay(&mut rig, 4, 1);
