@@ -64,9 +64,10 @@ pub use tuning::{Service, TUNING, Tuning};
 /// For measuring only. A change is off if `OFF` names it, and in every odd second of the wall clock if `FLIP` does.
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "for measuring only")]
 pub fn is_off(change: &str) -> bool {
-    static NAMED: std::sync::LazyLock<[String; 2]> = std::sync::LazyLock::new(|| {
-        ["OFF", "FLIP"].map(|it| std::env::var(it).unwrap_or_default())
+    static NAMED: std::sync::LazyLock<[Vec<String>; 2]> = std::sync::LazyLock::new(|| {
+        ["OFF", "FLIP"].map(|it| std::env::var(it).unwrap_or_default().split(',').map(String::from).collect())
     });
-    let is_odd = || std::time::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_secs() % 2 == 1);
-    NAMED[0].contains(change) || NAMED[1].contains(change) && is_odd()
+    const MASKS: [u128; 16] = [1, 2, 4, 8, 16, 7, 11, 13, 14, 19, 21, 22, 25, 26, 28, 31];
+    let slot = || std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() / 500 * 13 % 32);
+    NAMED[0].iter().any(|it| it == change) || NAMED[1].iter().position(|it| it == change).is_some_and(|it| (slot() & MASKS[it]).count_ones() % 2 == 1)
 }

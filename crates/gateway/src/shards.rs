@@ -132,7 +132,7 @@ impl Shards {
         // Waiting grows with the spacing, and messages with the records divided by it. This keeps their sum least.
         let spacing = (self.usual_latency / parts).mul_f64((self.last_records as f64).sqrt());
         let spacing = spacing.clamp(least, TUNING.append.max_spacing);
-        let until = self.last_append + spacing;
+        let until = self.last_append + if epochwright_cluster::is_off("under3ms") { spacing.max(Duration::from_millis(3)) } else { spacing };
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
 

@@ -222,3 +222,13 @@ pub trait Log: Send + Sync {
         Ok(())
     }
 }
+
+/// For measuring.
+pub fn is_off(change: &str) -> bool {
+    static NAMED: std::sync::LazyLock<[Vec<String>; 2]> = std::sync::LazyLock::new(|| {
+        ["OFF", "FLIP"].map(|it| std::env::var(it).unwrap_or_default().split(',').map(String::from).collect())
+    });
+    const MASKS: [u128; 16] = [1, 2, 4, 8, 16, 7, 11, 13, 14, 19, 21, 22, 25, 26, 28, 31];
+    let slot = || std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() / 500 * 13 % 32);
+    NAMED[0].iter().any(|it| it == change) || NAMED[1].iter().position(|it| it == change).is_some_and(|it| (slot() & MASKS[it]).count_ones() % 2 == 1)
+}

@@ -148,7 +148,7 @@ impl Subscription {
         let FedOutput { view, epoch, compressed: (whole, seal), .. } = &indexed.output;
         let wanted = self.partitions.iter().filter_map(|id| Some((*id, indexed.part(*id)?)));
         let wanted = Vec::from_iter(wanted.map(|(id, part)| (id, serde_bytes::Bytes::new(part))));
-        let (bytes, written) = match wanted.len() == indexed.places.len() {
+        let (bytes, written) = match wanted.len() == indexed.places.len() && !crate::is_off("whole") {
             true => (whole.len(), Written::Whole(serde_bytes::Bytes::new(whole), *seal)),
             false => (wanted.iter().map(|it| 16 + it.1.len()).sum(), Written::Parts(wanted)),
         };

@@ -187,6 +187,7 @@ impl Log for Client {
     /// A probe that hangs keeps its connection, so the next one opens another. So does one now and then, since
     /// a firewall may let only old connections through.
     async fn probe(&self) -> Result<Offset, LogError> {
+        if crate::is_off("probe") { return Ok(self.bounds(Stream::Control).await?.end); }
         let kept = self.probed.lock().take();
         if let Some(((mut incoming, mut outgoing), opened)) = kept
             && opened.elapsed() < TUNING.replica.watch_renewal

@@ -36,7 +36,7 @@ pub(super) async fn send_records(
             yield_now().await;
         }
         outgoing.answer(Ok(frames)).await?;
-        if pace == Pace::Slow && next >= owed_end {
+        if !crate::is_off("slow") && pace == Pace::Slow && next >= owed_end {
             // At random, so that these readers do not all come at once.
             let pause = TUNING.embedded.slow_read_pause.mul_f64(rand::random_range(0.8..1.0));
             let _ = timeout(pause, other_records.changed()).await;

@@ -212,7 +212,12 @@ pub(super) async fn serve(socket: Link, mut feed: watch::Receiver<Feed>) -> io::
     loop {
         let output = feed.borrow_and_update().next(&mut subscription);
         match output {
-            Some(output) => write(&mut socket, &subscription.message(&output)).await?,
+            Some(output) => {
+ let mut all = Vec::new(); let mut output = Some(output);
+ while let Some(it) = output { let m = subscription.message(&it); all.extend((m.len() as u64).to_be_bytes()); all.extend(m);
+   output = if all.len() < 1 << 20 { feed.borrow_and_update().next(&mut subscription) } else { None }; }
+ socket.write_all(&all).await?; socket.flush().await?;
+ if epochwright_cluster::is_off("eachfeed") && all.len() < 1 << 20 { sleep(Duration::from_millis(rand::random_range(30..=50))).await; } }
             None => match timeout(Handshake::KEEPALIVE, feed.changed()).await {
                 Ok(changed) => changed.map_err(io::Error::other)?,
                 Err(_) => write(&mut socket, &[]).await?,

@@ -142,7 +142,7 @@ impl RaftNetworkV2<Types> for Peer {
                     let has_backlog = last != archive.journal.newest().1;
                     outgoing.send(&Some(request)).await?;
                     let spacing = spacing(archive.journal.stages().recent_input_commit());
-                    if !has_backlog && let Some(left) = spacing.checked_sub(began.elapsed()) {
+                    if !crate::is_off("gather") && !has_backlog && let Some(left) = spacing.checked_sub(began.elapsed()) {
                         let _ =
                             timeout(left, archive.journal.await_urgent(last.next_index())).await;
                     }
