@@ -161,6 +161,12 @@ pub trait Log: Send + Sync {
     /// The offsets that the stream holds now.
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
 
+    /// Tests whether the log can be used, and returns an offset that the control log has reached. Unlike
+    /// [`bounds`](Self::bounds), it is cheap enough for every worker to call several times a second.
+    async fn probe(&self) -> Result<Offset, LogError> {
+        Ok(self.bounds(Stream::Control).await?.end)
+    }
+
     /// Deletes exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
 

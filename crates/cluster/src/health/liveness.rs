@@ -4,6 +4,9 @@
 //! when to send every coordinator a heartbeat. Both are rare until a step stalls. A silent worker
 //! stalls the steps of all the others, so all of its probers then ping it at once. The owner also
 //! probes the log and the store, and reports the results. All times are from one monotonic clock.
+//!
+//! A member that a handover has left out of the steps holds nobody up, and is usually left out because it
+//! is late. So it causes no such haste: it is pinged, and pings, only in the usual rounds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -79,6 +82,8 @@ struct Watch {
     refused: bool,
     is_silent: bool,
     sits_out: bool,
+    /// It takes no part in steps.
+    stands_by: bool,
     /// It is from an earlier view, and ends with the next answer.
     is_left_over: bool,
     round_trips: RoundTrips,
@@ -93,6 +98,9 @@ impl Watch {
 #[derive(Debug, Default)]
 pub struct Liveness {
     me: Member,
+    /// Of the home view.
+    is_member: bool,
+    stands_by: bool,
     clock: AwakeClock,
     beat: u64,
     view_fingerprint: u64,
@@ -150,6 +158,14 @@ impl Liveness {
             self.watches.entry(member.incarnation).or_insert(Watch { member, ..Watch::default() });
         }
         (self.next_round, self.view_fingerprint) = (now, view.fingerprint());
+        self.is_member = !is_spare;
+    }
+
+    /// Call it with each view, after [`set_view`](Self::set_view) if that view is a home view.
+    pub fn set_owners(&mut self, view: &View) {
+        let stands_by = |it: &Member| !view.members.contains(it);
+        self.watches.values_mut().for_each(|watch| watch.stands_by = stands_by(&watch.member));
+        self.stands_by = self.is_member && stands_by(&self.me);
     }
 
     pub fn set_load(&mut self, load: Load) {
@@ -176,7 +192,8 @@ impl Liveness {
             self.step = ((condition.epoch, condition.step), now);
         }
         let in_step = (condition.step > 0).then_some(now - self.step.1);
-        let unanswered = self.watches.values().filter_map(|it| Some(now - it.unanswered_since?));
+        let awaited = self.watches.values().filter(|it| !it.stands_by);
+        let unanswered = awaited.filter_map(|it| Some(now - it.unanswered_since?));
         // After a longer wait than this, frequent pings no longer speed up any decision.
         let wait =
             unanswered.chain(in_step).filter(|wait| *wait < TUNING.detection.broken_link).max();
@@ -188,12 +205,11 @@ impl Liveness {
                 60 + xxh3_64_with_seed(&self.beat.to_le_bytes(), self.me.incarnation) % 80;
             self.next_round = now + INTERVAL * percent as u32 / 100;
         }
-        let is_waiting = wait >= Some(TUNING.detection.tick);
+        let is_waiting = wait >= Some(TUNING.detection.tick) && !self.stands_by;
         let ping = is_round || (is_waiting && now >= self.pinged + 2 * TUNING.detection.tick);
         if ping {
-            let is_calm =
-                condition.activity == Activity::Running && wait < Some(TUNING.detection.tick);
-            self.begin_pings(now, is_calm);
+            let is_calm = condition.activity == Activity::Running && !is_waiting;
+            self.begin_pings(now, is_round, is_calm);
         }
         let fallen_silent = Vec::from_iter(self.watches.iter_mut().filter_map(|(peer, watch)| {
             let is_silent = watch.refused || watch.silence(now) >= TUNING.detection.stall;
@@ -232,18 +248,19 @@ impl Liveness {
 
     /// While epochs run and nothing is late, the peers on this machine take turns. No network lies between
     /// them, and any fault of theirs stalls a step, which brings pings to all.
-    fn begin_pings(&mut self, now: Duration, is_calm: bool) {
+    fn begin_pings(&mut self, now: Duration, is_round: bool, is_calm: bool) {
+        self.watches.values_mut().for_each(|it| it.sits_out = it.stands_by && !is_round);
         let (machine, most) = (self.me.machine(), LOCAL_PINGS);
         let mut local =
             Vec::from_iter(self.watches.values_mut().filter(|it| it.member.machine() == machine));
         let count = local.len();
         for (place, watch) in local.iter_mut().enumerate() {
             let is_well = watch.unanswered_since.is_none() && watch.round_trips.mean().is_some();
-            watch.sits_out = is_calm && is_well && (place + self.turns) % count >= most;
+            watch.sits_out |= is_calm && is_well && (place + self.turns) % count >= most;
         }
         self.turns += most;
         // A stall that begins just after such a round need not wait to ping the others.
-        if local.iter().all(|it| !it.sits_out) {
+        if !is_round || local.iter().all(|it| !it.sits_out) {
             self.pinged = now;
         }
         let pinged = self.watches.values_mut().filter(|it| !it.sits_out);

@@ -2,7 +2,7 @@
 //!
 //! A standby [subscribes](Subscription) to some of an owner's partitions, on a connection of its own. The
 //! owner adds each output to its [`Feed`] as it starts to append it to the log, and never waits for a
-//! subscriber. An output that is small enough to go into its cut is not fed, since every worker reads that.
+//! subscriber. One that wants all of an output, as a teammate does, gets it as it was compressed for the log.
 //!
 //! An output is sent before its cut, and may never be accepted. So it names its view, in which its epoch
 //! was run only once.
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ViewNumber;
+use crate::control::output::{self, Seal};
 
 /// For how long an owner keeps its outputs, for standbys that connect late or have been frozen. The
 /// logs keep about as much.
@@ -39,6 +40,13 @@ pub struct FedOutput {
     pub view: ViewNumber,
     pub epoch: Epoch,
     pub writes: Writes,
+    pub(crate) compressed: (Bytes, Seal),
+}
+
+impl FedOutput {
+    fn bytes(&self) -> usize {
+        self.writes.bytes() + self.compressed.0.len()
+    }
 }
 
 /// An output in a feed, with the place of each partition's part, so that no subscriber has to read the rest.
@@ -91,7 +99,7 @@ impl Feed {
     }
 
     pub fn push(&mut self, output: FedOutput, now: Duration) {
-        self.bytes += output.writes.bytes();
+        self.bytes += output.bytes();
         self.expire(now);
         self.outputs.push_back((Arc::new(IndexedOutput::new(output)), now));
     }
@@ -101,7 +109,7 @@ impl Feed {
             .outputs
             .pop_front_if(|(_, added)| self.bytes > self.max_bytes || *added + FEED_TIME < now)
         {
-            (self.first, self.bytes) = (self.first + 1, self.bytes - oldest.output.writes.bytes());
+            (self.first, self.bytes) = (self.first + 1, self.bytes - oldest.output.bytes());
         }
     }
 
@@ -118,7 +126,13 @@ impl Feed {
     }
 }
 
-type Message<'a> = (u64, ViewNumber, Epoch, Vec<(PartitionId, &'a serde_bytes::Bytes)>);
+type Message<'a> = (u64, ViewNumber, Epoch, Written<'a>);
+
+#[derive(Serialize, Deserialize)]
+enum Written<'a> {
+    Parts(#[serde(borrow)] Vec<(PartitionId, &'a serde_bytes::Bytes)>),
+    Whole(&'a serde_bytes::Bytes, Seal),
+}
 
 impl Subscription {
     pub fn encode(&self) -> Vec<u8> {
@@ -131,16 +145,15 @@ impl Subscription {
 
     /// The owner's message for the output that [`Feed::next`] has just returned.
     pub fn message(&self, indexed: &IndexedOutput) -> Vec<u8> {
-        let FedOutput { view, epoch, .. } = &indexed.output;
+        let FedOutput { view, epoch, compressed: (whole, seal), .. } = &indexed.output;
         let wanted = self.partitions.iter().filter_map(|id| Some((*id, indexed.part(*id)?)));
-        let message: Message = (
-            self.next,
-            *view,
-            *epoch,
-            wanted.map(|(id, part)| (id, serde_bytes::Bytes::new(part))).collect(),
-        );
-        let mut encoded =
-            Vec::with_capacity(message.3.iter().fold(64, |sum, it| sum + 16 + it.1.len()));
+        let wanted = Vec::from_iter(wanted.map(|(id, part)| (id, serde_bytes::Bytes::new(part))));
+        let (bytes, written) = match wanted.len() == indexed.places.len() {
+            true => (whole.len(), Written::Whole(serde_bytes::Bytes::new(whole), *seal)),
+            false => (wanted.iter().map(|it| 16 + it.1.len()).sum(), Written::Parts(wanted)),
+        };
+        let message: Message = (self.next, *view, *epoch, written);
+        let mut encoded = Vec::with_capacity(96 + bytes);
         append(&mut encoded, &message);
         encoded.extend(xxh3_64(&encoded).to_le_bytes());
         encoded
@@ -151,11 +164,23 @@ impl Subscription {
         let checked =
             message.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
         let decoded = checked.and_then(|(body, _)| postcard::from_bytes::<Message>(body).ok());
-        let (next, view, epoch, written) = decoded.ok_or(Malformed("output for a standby"))?;
+        let malformed = || Malformed("output for a standby");
+        let (next, view, epoch, written) = decoded.ok_or_else(malformed)?;
+        let written = match written {
+            Written::Parts(parts) => {
+                Vec::from_iter(parts.into_iter().map(|(id, part)| (id, message.slice_ref(part))))
+            }
+            Written::Whole(whole, seal) => {
+                let writes = output::decompress(whole, seal).ok_or_else(malformed)?;
+                let writes = Writes::decode(writes.into())?;
+                let parts = writes.by_partition();
+                parts.map(|(id, part)| (id, writes.encoded().slice_ref(part))).collect()
+            }
+        };
         let mut written = written.into_iter().peekable();
         let parts = self.partitions.iter().map(|id| {
             let part = written.next_if(|(other, _)| other == id);
-            (*id, part.map_or_else(Bytes::new, |(_, part)| message.slice_ref(part)))
+            (*id, part.map_or_else(Bytes::new, |(_, part)| part))
         });
         self.next = next;
         Ok(FedParts { view, epoch, parts: parts.collect() })

@@ -455,6 +455,7 @@ impl Rig {
         } else if self.reaches(me, Node::Log) && self.workers[i].view < self.log.view_number() {
             self.workers[i].view = self.log.view_number();
             self.workers[i].liveness.set_view(now, self.log.home().expect("there is a view"));
+            self.workers[i].liveness.set_owners(self.log.view().expect("there is a view"));
         }
         let machine = self.workers[i].member.machine();
         let late =

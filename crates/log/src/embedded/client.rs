@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -41,6 +42,8 @@ struct Client {
     topics: Arc<TopicClient>,
     filler: FillClient,
     runtime: Handle,
+    /// The connection of the last probe that was answered, and when it was opened.
+    probed: Mutex<Option<(Connection, Instant)>>,
 }
 
 pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, AttemptError> {
@@ -56,7 +59,8 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
     let parts = Appender::start(&runtime, server.clone(), identity, Stream::Control);
     let topics = Arc::new(TopicClient::new(server.clone(), identity));
     let filler = FillClient { server: server.clone(), identity };
-    Ok(Arc::new(Client { server, identity, appenders, parts, topics, filler, runtime }))
+    let probed = Mutex::default();
+    Ok(Arc::new(Client { server, identity, appenders, parts, topics, filler, runtime, probed }))
 }
 
 impl Client {
@@ -148,6 +152,24 @@ impl Log for Client {
         ask(&self.server, &Request::Use(self.identity, stream, Action::Bounds)).await
     }
 
+    /// A probe that hangs keeps its connection, so the next one opens another. So does one now and then, since
+    /// a firewall may let only old connections through.
+    async fn probe(&self) -> Result<Offset, LogError> {
+        let kept = self.probed.lock().take();
+        if let Some(((mut incoming, mut outgoing), opened)) = kept
+            && opened.elapsed() < TUNING.replica.watch_renewal
+            && outgoing.send(&()).await.is_ok()
+            && let Ok(end) = wire::within(TUNING.timeout, incoming.answer()).await
+        {
+            *self.probed.lock() = Some(((incoming, outgoing), opened));
+            return Ok(end);
+        }
+        let request = Request::Use(self.identity, Stream::Control, Action::Probe);
+        let (end, connection) = begin_within(TUNING.timeout, &self.server, &request).await?;
+        *self.probed.lock() = Some((connection, Instant::now()));
+        Ok(end)
+    }
+
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
         ask(&self.server, &Request::Use(self.identity, stream, Action::Trim { first })).await
     }
@@ -206,16 +228,28 @@ pub(super) async fn ask<T: DeserializeOwned>(
     ask_within(TUNING.timeout, server, request).await
 }
 
-/// Any such request can be repeated, and is, while replicas may be electing a leader.
 async fn ask_within<T: DeserializeOwned>(
     limit: Duration,
     server: &Remote,
     request: &Request,
 ) -> Result<T, LogError> {
+    Ok(begin_within(limit, server, request).await?.0)
+}
+
+/// Any such request can be repeated, and is, while replicas may be electing a leader.
+async fn begin_within<T: DeserializeOwned>(
+    limit: Duration,
+    server: &Remote,
+    request: &Request,
+) -> Result<(T, Connection), LogError> {
     let attempts = async {
         loop {
             let pause = server.pause();
-            let exchange = async { wire::dial(server, request).await?.0.0.receive().await };
+            let exchange = async {
+                let (mut connection, _) = wire::dial(server, request).await?;
+                let answer: Result<T, LogError> = connection.0.receive().await?;
+                Ok(answer.map(|answer| (answer, connection)))
+            };
             match exchange.await {
                 Err(LogError::Unavailable(_)) if !server.servers.borrow().replicas.is_empty() => {}
                 answer => return answer?,

@@ -238,6 +238,10 @@ async fn act(
             let bounds = service.bounds(&channel).await;
             outgoing.answer(bounds.and_then(|bounds| bounds.ok_or_else(|| channel.missing()))).await
         }
+        Action::Probe => loop {
+            connection.1.answer(service.recent_end(&channel).await).await?;
+            within(TUNING.timeout, connection.0.receive::<()>()).await?;
+        },
         Action::WatchSpace => {
             let mut room = service.room().watch();
             loop {

@@ -86,6 +86,11 @@ pub(super) trait Service: Send + Sync {
 
     async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError>;
 
+    /// The channel's end, or a recent one. Fails if this run has lost touch with its followers.
+    async fn recent_end(&self, channel: &Channel) -> Result<Offset, LogError> {
+        Ok(self.bounds(channel).await?.ok_or_else(|| channel.missing())?.end)
+    }
+
     /// How far the control log has been trimmed, as far as this run knows.
     fn control_start(&self) -> Result<Offset, LogError>;
 

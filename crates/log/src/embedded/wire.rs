@@ -63,6 +63,8 @@ pub(super) enum Action {
     /// Any number of parts of cuts follow, each with how far its sender has read the control log. Each is
     /// answered with its [outcome](crate::PartOutcome), in order.
     AppendParts,
+    /// Answered with the stream's end, or a recent one. So is each `()` that follows.
+    Probe,
 }
 
 pub(super) type Bounds = Range<Offset>;

@@ -127,6 +127,11 @@ impl HealthReporter {
         former.values().for_each(AbortHandle::abort);
     }
 
+    /// See [`Liveness::set_owners`].
+    pub(crate) fn set_owners(&self, view: &View) {
+        self.shared.liveness.lock().set_owners(view);
+    }
+
     pub(crate) fn set_load(&self, load: Load) {
         self.shared.liveness.lock().set_load(load);
     }

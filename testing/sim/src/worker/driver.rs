@@ -269,7 +269,10 @@ impl Driver {
             Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),
             Effect::ExpectShards(_) | Effect::Discard(_) => {}
-            Effect::Observe(Observation::View(view)) => self.application.enter(view.number),
+            Effect::Observe(Observation::View(view)) => {
+                host.process.liveness.borrow_mut().set_owners(&view);
+                self.application.enter(view.number)
+            }
             Effect::Observe(Observation::Home(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }

@@ -93,9 +93,10 @@ impl Recorder {
         let room = cx.settings.attached_output_bytes;
         let share = share(room, self.workers, last, status.output_bytes);
         let output = writes.filter(|_| bytes > 0).map(|writes| {
-            let fed = FedOutput { view: self.view, epoch, writes: writes.clone() };
-            cx.effects.push_back(Effect::Feed(fed));
             let (whole, seal) = output::compress(writes.encoded(), self.me);
+            let compressed = (whole.clone(), seal);
+            let fed = FedOutput { view: self.view, epoch, writes: writes.clone(), compressed };
+            cx.effects.push_back(Effect::Feed(fed));
             if whole.len() <= share {
                 return (Compressed::Whole(whole), seal);
             }

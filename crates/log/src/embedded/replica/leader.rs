@@ -242,6 +242,16 @@ impl Service for Leader {
         self.look(|ledger| ledger.channels.get(channel).map(|extent| extent.bounds.clone()))
     }
 
+    async fn recent_end(&self, channel: &Channel) -> Result<Offset, LogError> {
+        let heard = self.replica.raft()?.metrics().borrow_watched().last_quorum_acked;
+        let recently = TUNING.replica.election_timeout.start;
+        if heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) >= recently) {
+            self.confirm().await?;
+        }
+        self.look(|ledger| Some(ledger.channels.get(channel)?.bounds.end))?
+            .ok_or_else(|| channel.missing())
+    }
+
     fn control_start(&self) -> Result<Offset, LogError> {
         self.look(|ledger| ledger.channels[&Channel::Stream(Stream::Control)].bounds.start)
     }
