@@ -68,7 +68,7 @@ Not measured: Python's latency, a quiet machine, and the instructions of a purch
 ## Off in Python
 
 Half an hour of checks found two wrong answers, both from state that a Python process keeps outside the dialogue. A call that came back missed its caller's unsaved lists.
-And a first import ends its run so that the engine repeats it, but the repeat went to another process, imported again, and the call aborted with `too_deep`. That cause is by reading.
+And a first import ends its run so that the engine repeats it, but the repeat went to another process, imported again, and the call aborted with `too_deep`. Both are fixed ([W200](bugs/W200.md), [W201](bugs/W201.md)), but there may be more of their kind.
 So a Python worker has no helpers unless `--helpers` is given. Before that changes, all of Python's tests should pass with every function forced into a helper, and with functions that change sides at random.
 
 ## What remains

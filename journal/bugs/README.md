@@ -191,6 +191,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W118](W118.md) | More set-ups on first use were undone in part | fixed |
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 | [W200](W200.md) | A Python call that came back missed its caller's changes if one of them was slow | fixed |
+| [W201](W201.md) | A call whose first import was in a helper aborted with `too_deep` | fixed |
 
 ## Security
 

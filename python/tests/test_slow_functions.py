@@ -11,7 +11,10 @@ from cluster import Cluster, up, wait_until
 from epochwright import Aborted, Client
 
 APP = """
+import importlib, threading
 from epochwright import Entity
+
+LOCK = threading.Lock()
 
 class Box(Entity):
     count: int = 0
@@ -45,6 +48,11 @@ class Box(Entity):
 
     def visit(self, to: str, own_steps: int, callee_steps: int) -> None:
         Box(to).push_twice(own_steps, callee_steps)
+
+    def work_and_import(self, steps: int, module: str) -> str:
+        self.work(steps)
+        with LOCK:
+            return importlib.import_module(module).__name__
 
     def get(self) -> list[str]:
         return self.items
@@ -114,3 +122,15 @@ def test_a_call_that_comes_back_sees_a_list_that_its_caller_has_changed(
             assert client.entity("box", key).push_twice(**steps) == both
             client.entity("box", key).visit(to=key * 2, **steps)
             assert [client.entity("box", it).get() for it in (key, key * 2)] == [both, both]
+
+
+@pytest.mark.slow
+def test_a_first_import_in_a_helper_has_the_outcome_of_all_later_ones(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("EPOCHWRIGHT_CALL_TIME", "10m")
+    (app := tmp_path / "boxes.py").write_text(APP)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=120) as client:
+        box = client.entity("box", "a")
+        for module in ("colorsys", "graphlib", "netrc"):
+            assert box.work_and_import(steps=10_000_000, module=module) == module

@@ -287,6 +287,18 @@ impl SlowRuns {
         self.open.as_ref().is_some_and(|open| open.0.is_halted)
     }
 
+    /// For a run that is out of stack. It is judged by further runs, which must find the caches that it has filled.
+    /// Returns whether it may have filled those of another process, and so has to be made again first.
+    #[cold]
+    pub(super) fn keep_in_step(&mut self, monitor: &dyn Monitor) -> bool {
+        self.stays = true;
+        self.open.as_deref_mut().is_some_and(|(_, record)| {
+            monitor.stays();
+            record.dialogues.abandon_from(0);
+            !std::mem::replace(&mut record.stays, true)
+        })
+    }
+
     /// The monitor has stopped the run for being slow.
     #[cold]
     pub(super) fn note_interruption(&mut self) {

@@ -161,8 +161,8 @@ pub(super) struct CallGuard {
 }
 
 impl CallGuard {
-    /// Helpers keep a slow function from delaying others. They are off for Python, where a call that moves between
-    /// processes can abort wrongly. Turn them on once that is mended: see journal/slow-functions.md.
+    /// Helpers keep a slow function from delaying others. They are off for Python, whose processes keep state
+    /// outside a dialogue. Turn them on once all its tests pass in helpers: see journal/slow-functions.md.
     pub(super) fn max_helpers(&self) -> usize {
         self.limits.helpers.unwrap_or(if self.application.is_interpreted() { 0 } else { 8 }).into()
     }
