@@ -1,5 +1,6 @@
 //! The command that starts an application, up to its subcommand.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::process::Command;
 use std::sync::OnceLock;
@@ -40,12 +41,29 @@ impl Program {
         command
     }
 
-    /// Whether it is of a release that lacks this option of a command.
-    pub(crate) fn lacks_option(&self, command: &str, option: &str) -> bool {
-        let help = self.command().args([command, "--help"]).output();
-        help.is_ok_and(|it| {
-            it.status.success() && !String::from_utf8_lossy(&it.stdout).contains(option)
-        })
+    /// For a program that may be of an earlier release. Removes from its commands each `--option=value` that
+    /// its help does not list. So an option that a node cannot do without must be given as two words.
+    pub(crate) fn omit_unknown_options<'a>(
+        &self,
+        commands: impl IntoIterator<Item = &'a mut Vec<String>>,
+    ) {
+        let (own, mut helps) = (self.words(), BTreeMap::new());
+        for command in commands.into_iter().filter(|it| it.starts_with(&own)) {
+            let mut words = command.split_off(own.len());
+            let help = helps.entry(words[0].clone()).or_insert_with_key(|it| self.help(it));
+            if let Some(help) = help {
+                words.retain(|word| {
+                    let option = word.split_once('=').filter(|_| word.starts_with("--"));
+                    option.is_none_or(|(name, _)| help.split_whitespace().any(|it| it == name))
+                });
+            }
+            command.append(&mut words);
+        }
+    }
+
+    fn help(&self, subcommand: &str) -> Option<String> {
+        let help = self.command().args([subcommand, "--help"]).output().ok()?;
+        help.status.success().then(|| String::from_utf8_lossy(&help.stdout).into())
     }
 
     pub(crate) fn words(&self) -> Vec<String> {
@@ -68,7 +86,13 @@ mod tests {
         let lacks = |script| {
             let program =
                 Program { path: "sh".into(), arguments: ["-c", script].map(String::from).into() };
-            program.lacks_option("worker", "--store-limit")
+            let words = ["worker", "--store", "s3://a?b=c", "--store-limit=1"].map(String::from);
+            let all = [program.words(), words.to_vec()].concat();
+            let (mut own, mut another) = (all.clone(), [&["launcher".into()], &words[..]].concat());
+            program.omit_unknown_options([&mut own, &mut another]);
+            assert!(all.starts_with(&own) && own.len() >= all.len() - 1);
+            assert!(another.ends_with(&words));
+            own != all
         };
         assert_eq!(
             ["echo --store", "echo --store-limit", "exit 1"].map(lacks),

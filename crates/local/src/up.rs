@@ -174,6 +174,9 @@ fn run_once(
     let build = Build { has_actions: build.has_actions && purpose != Purpose::Recover, ..build };
     let mut topology = Topology::new(args, build, dir, program.clone(), known, partitions)?;
     topology.replica_checks.retain(|it| purpose.awaits(it));
+    if purpose == Purpose::Recover {
+        program.omit_unknown_options(topology.processes.iter_mut().map(|it| &mut it.command));
+    }
     folder.write_layout(&topology.layout)?;
 
     let requests = Requests::open(dir)?;

@@ -68,9 +68,7 @@ impl TopologyBuilder<'_> {
         let size = |index| {
             crate::launcher::osd_mib(&self.dir.join(format!("store-{index}")), self.args.store_gib)
         };
-        // A cluster that crashed under an earlier release is recovered by that release's program.
-        let takes_limit = !self.program.lacks_option("worker", "--store-limit");
-        let store_mib = (0..3).map(size).min().filter(|_| takes_limit);
+        let store_mib = (0..3).map(size).min();
         Ok(Storage { log, store: prepared.store, store_mib })
     }
 
@@ -165,12 +163,14 @@ mod tests {
         let Up::Up(args) = Arguments::parse_from(["app", "up", "--replicated", port, &launcher]).up;
         let arguments = ["-c", &format!("echo {help}")].map(String::from).into();
         let program = Program { path: "sh".into(), arguments };
-        let mut builder = TopologyBuilder::new(&args, dir.path(), program).unwrap();
+        let mut builder = TopologyBuilder::new(&args, dir.path(), program.clone()).unwrap();
         let build = Build { is_launcher: false, s3: true, has_actions: false };
         let ports = builder.choose_quorum_ports().unwrap();
         let storage = builder.replicated(build, ports).unwrap();
         builder.worker(0, &storage, "127.0.0.1:1").unwrap();
-        builder.processes.pop().unwrap().command
+        let mut command = builder.processes.pop().unwrap().command;
+        program.omit_unknown_options([&mut command]);
+        command
     }
 
     #[test]
@@ -185,9 +185,16 @@ mod tests {
     }
 
     #[test]
-    fn a_program_of_an_earlier_release_gets_no_limit_for_its_store() {
-        let has_limit =
-            |help| worker_command(help).iter().any(|it| it.starts_with("--store-limit"));
-        assert_eq!(["--store", "--store-limit"].map(has_limit), [false, true]);
+    fn a_program_of_an_earlier_release_gets_no_option_that_came_later() {
+        for option in ["--store-limit", "--cgroup-shares"] {
+            let gets_it = |help| worker_command(help).iter().any(|it| it.starts_with(option));
+            assert_eq!(["--store", option].map(gets_it), [false, true], "{option}");
+        }
+        // These cannot be omitted.
+        let command = worker_command("");
+        let options = Vec::from_iter(command.into_iter().filter(|it| it.starts_with("--")));
+        let oldest =
+            "--name --listen --log --store --coordinators --metrics-listen --data-dir --log-file";
+        assert_eq!(options.join(" "), oldest);
     }
 }
