@@ -57,6 +57,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L46](L46.md) | A worker of the old cluster deleted a restored cluster's objects | fixed |
 | [L47](L47.md) | One lost object locks an entity that has long indexed values | partly fixed |
 | [L48](L48.md) | `backup --keep` deleted the kept backups' files if a listing was empty | fixed |
+| [L180](L180.md) | b852ea0f took this build's first append for damage, on all three replicas | fixed |
 
 ## Wrong answers
 

@@ -64,6 +64,15 @@ pub(super) struct Outcome {
 }
 
 impl Command {
+    /// One record is stored as commit b852ea0f stored it. That build may yet have to recover from its own crash, after
+    /// this one has started and appended a probe, and it takes an entry that it cannot read for damage.
+    pub(super) fn to_shards(shards: Vec<u16>, records: Vec<Bytes>) -> Command {
+        match shards[..] {
+            [shard] => Command::Append(Channel::Stream(Stream::Shard(shard)), records),
+            _ => Command::AppendToShards(shards, records),
+        }
+    }
+
     /// About how much memory it takes.
     pub(super) fn weight(&self) -> usize {
         let bytes: usize = self.records().iter().map(Bytes::len).sum();
@@ -146,4 +155,12 @@ impl fmt::Debug for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
+}
+
+#[test]
+fn an_append_to_one_shard_is_stored_as_earlier_releases_stored_it() {
+    let records = vec![Bytes::from_static(b"probe")];
+    let earlier = Command::Append(Channel::Stream(Stream::Shard(3)), records.clone());
+    let stored = |command| postcard::to_allocvec(&command).unwrap();
+    assert_eq!(stored(Command::to_shards(vec![3], records)), stored(earlier));
 }

@@ -259,7 +259,7 @@ impl Service for Leader {
         shards: Vec<u16>,
         records: Vec<Bytes>,
     ) -> Result<AppendedToShards, LogError> {
-        self.submit_any(Command::AppendToShards(shards, records)).await
+        self.submit_any(Command::to_shards(shards, records)).await
     }
 
     fn read(
