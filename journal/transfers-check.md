@@ -30,7 +30,8 @@ Transfers came both from lateness and from SIGTERM. Commits resumed within 2.6 s
 ## What was found
 
 - [H180](bugs/H180.md) and, behind it, [L180](bugs/L180.md) kept a crashed folder from opening. Both are fixed. No test starts the old program, which is why H101 could come back.
-- [H181](bugs/H181.md) is open.
+- By reading, [a worker that has only the leader's address](three-steps.md#more-machines-than-shards) leaves its machine's calls unanswered. We could not show that. With the first of nine workers set up so, all of 200 calls were answered, twice.
+  When we restarted eight in turn, 175 were not, but the quick kills had turned screening on.
 
 ## Not covered
 

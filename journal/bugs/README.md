@@ -324,7 +324,6 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
 | [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | open |
 | [H180](H180.md) | A folder that had crashed under b852ea0f did not open | fixed |
-| [H181](H181.md) | A worker that is given one replica's address can leave calls unanswered | open |
 
 ## Other broken promises
 
