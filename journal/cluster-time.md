@@ -45,7 +45,7 @@ tell which of its clocks is at fault, so it says nothing. That closes the case o
 **What is carried is never a minority's clock.** Clocks within a second of the carried time give the epoch its time, since they are more exact. But if they were carried on too,
 one fast clock could drag the time along by a second in each epoch.
 
-**A confirmation names the time that it confirms,** and counts for 30 s by those clocks. A bare flag in the control log could land late, or be read again after a later stop, and
+**A confirmation names the time that it confirms,** and counts for 30 s by those clocks, [unless they are set meanwhile](bugs/W134.md). A bare flag in the control log could land late, or be read again after a later stop, and
 then vouch for a clock that nobody had seen. The command also refuses if its own machine's clock differs from the workers' by a minute.
 
 **`confirm-time --ahead`.** An earlier release may have left the time a year ahead. Under the new rule alone, such a cluster would refuse those calls for a year. Setting the time back

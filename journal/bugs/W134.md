@@ -12,17 +12,22 @@ The error is at most 30 s beyond the confirmed time, since a longer jump voids t
 
 The simulator meant its operator to act only after the faults, but `nudge_clocks` sets one last clock after a sleep that can outlast them. That is why few seeds get here. A real clock can jump then too, so the check and that fault both stay.
 
-**Fix.** None of these was built.
+**Options.** We built the third.
 
 | option | |
 |---|---|
 | Accept a confirmation for only 2 s | With a slow log or a recovery, every confirmation could lapse before an epoch uses it. |
 | Take the confirmed time, and not the clocks' | The time would be up to 30 s behind right clocks, and be carried on from there. |
-| Void a confirmation if a worker's wall clock has moved against its monotonic clock since the confirmed time | This looks right. But each worker's reading would have to say so, which changes what workers send each other. |
+| Void a confirmation if a worker's wall clock has moved against its monotonic clock since the confirmed time | Each worker's reading has to say so, which changes what workers send each other, but nothing that is stored. |
 | In a standstill, let each worker report its wall clock without the jumps of the last 30 s | It changes no message. But an operator usually ends a standstill by setting a clock right, and the reported clock would then be the wrong one. |
 
-**Test.** `a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time` in `testing/sim/src/time.rs` plays the case, and is expected to fail. It first ran the seed, which missed the case once the simulator's timing had changed.
+**Fix.** A confirmation counts only for clocks that have not been set since. Each reading says for how long the worker's two clocks have moved alike, to within half a second, and that run must reach back to the confirmed time.
+A new process has no such run, since its clock may have been set before it started. Two more ways led to the same error:
 
-**Cost.** None, since nothing has changed.
+- The command confirmed each cut's clocks until the time moved, so it would at once have confirmed the clock that had jumped. It now confirms once, and fails if that lapses.
+- A clock that is set back comes to the confirmed time again, with a steady run behind it. So a cut whose clocks are outside the confirmation's 30 s ends it for good.
 
-**Still open.** Confirm the time only once the machines' clocks have been set.
+**Test.** `a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time` in `testing/sim/src/time.rs` plays the case, and was expected to fail before. It first ran the seed, which missed the case once the simulator's timing had changed.
+`a_confirmation_counts_only_for_a_clock_that_has_not_been_set_since` and `a_confirmation_ends_once_the_clocks_have_been_set_back` test the parts. No test sets a clock while the real command runs.
+
+**Cost.** Three bytes for each reading. The command takes up to 30 s to fail, since a cut does not say that a confirmation was passed over.

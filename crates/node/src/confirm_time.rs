@@ -32,18 +32,26 @@ pub(crate) fn run(Args { cluster, ahead }: Args) -> anyhow::Result<()> {
     })
 }
 
+/// Confirms only once. A second confirmation would be of clocks that may have jumped since the operator looked.
 async fn confirm(cluster: &Cluster, may_run_ahead: bool) -> anyhow::Result<()> {
+    let mut cut = cluster.next_cut(|_| true).await;
     let mut outcome = "was not standing still";
-    loop {
-        let cut = cluster.next_cut(|_| true).await;
-        if cut.time.standstill.is_none() {
-            println!("The cluster's time {outcome}. It is {}.", Date(cut.stamp.time));
-            return Ok(());
-        }
-        let record = ControlRecord::TimeConfirmation(confirmation(&cut, may_run_ahead)?);
+    if cut.time.standstill.is_some() {
+        let word = confirmation(&cut, may_run_ahead)?;
+        let record = ControlRecord::TimeConfirmation(word);
         until_available(|| cluster.log.append(Stream::Control, record.encode().into())).await?;
+        while let Some(standstill) = cut.time.standstill {
+            ensure!(
+                standstill.clocks().is_some_and(|clocks| !word.has_lapsed(clocks)),
+                "the time still stands, because a worker's clock was set, a worker started or epochs \
+                 stalled meanwhile; check the clocks, and run this again"
+            );
+            cut = cluster.next_cut(|_| true).await;
+        }
         outcome = "moves again";
     }
+    println!("The cluster's time {outcome}. It is {}.", Date(cut.stamp.time));
+    Ok(())
 }
 
 fn confirmation(cut: &Cut, may_run_ahead: bool) -> anyhow::Result<TimeConfirmation> {

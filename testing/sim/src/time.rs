@@ -159,9 +159,7 @@ impl World {
     }
 }
 
-/// A known issue: see `journal/bugs/W134.md`.
 #[test]
-#[should_panic(expected = "a minority of clocks moved the time")]
 fn a_clock_that_jumps_just_after_its_confirmation_does_not_move_the_time() {
     use crate::{nemesis, scenario};
 

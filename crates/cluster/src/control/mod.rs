@@ -55,7 +55,7 @@ use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
 use crate::Cancellation;
 use crate::health::reports::ScreenedBatches;
-use crate::time::{TimeConfirmation, TimeRecord};
+use crate::time::{Standstill, TimeConfirmation, TimeRecord};
 use crate::tuning::TUNING;
 use crate::{
     Intent, ListedSuspect, Quarantine, QuarantineDecisions, ScreenedBatch, SlowCall, SuspectState,
@@ -274,6 +274,10 @@ impl ControlLog {
             // The time now moves without it, so it must not vouch for the clocks of a later standstill.
             if self.time.standstill.or(cut.time.standstill).is_none() {
                 self.time_confirmation = None;
+            }
+            // Clocks that were set back would come to the confirmed time again.
+            if let Some(clocks) = cut.time.standstill.and_then(Standstill::clocks) {
+                self.time_confirmation.take_if(|it| it.has_lapsed(clocks));
             }
             self.time = cut.time;
         } else if let Some(checkpoint) = &cut.checkpoint {

@@ -26,9 +26,10 @@ use std::time::Duration;
 use epochwright_engine::WorkerIndex;
 use serde::{Deserialize, Serialize};
 
+use self::carried::MAX_SKEW;
 pub use self::carried::{CarriedTime, LastSends};
-use self::carried::{MAX_SKEW, WORD_LIFETIME};
 pub use self::now::Now;
+pub(crate) use self::now::SteadyRun;
 pub use self::record::{Date, Standstill, TimeConfirmation, TimeRecord};
 use crate::Member;
 
@@ -44,6 +45,8 @@ const TOLERANCE: u64 = micros(MAX_SKEW);
 pub(crate) struct Reading {
     pub(crate) worker: WorkerIndex,
     pub(crate) wall: u64,
+    /// For how long the wall clock has run without being set, as far as this counts.
+    pub(crate) steady_millis: u16,
     pub(crate) carried: Option<u64>,
 }
 
@@ -79,11 +82,12 @@ pub(crate) fn decide(previous: Previous, members: &[Member], readings: &[Reading
     let machines = before.machines.max(present);
     let (clocks, carried) = (agreed(&walls, walls.len()), agreed(&carriers, carriers.len()));
 
-    let confirmation = confirmation.filter(|it| {
-        let age = clocks.and_then(|clocks| (clocks + TOLERANCE).checked_sub(it.clocks));
-        before.standstill.is_some() && age.is_some_and(|it| it <= micros(WORD_LIFETIME))
+    let confirmed = confirmation.filter(|_| before.standstill.is_some()).and_then(|word| {
+        let unset = by_machine(members, readings, |it| word.vouches_for(it).then_some(it.wall));
+        agreed(&unset, walls.len())
     });
-    let shown = confirmation.and(clocks).or(agreed(&walls, machines.into()));
+    let confirmation = confirmed.and(confirmation);
+    let shown = confirmed.or(agreed(&walls, machines.into()));
     let evidence = shown.or(carried);
     let is_behind = |time: u64| time + 2 * TOLERANCE < last;
     let is_far = |time: u64| last > 0 && time > last + micros(MAX_JUMP);
@@ -129,7 +133,7 @@ fn agreed(times: &[u64], voters: usize) -> Option<u64> {
 fn by_machine(
     members: &[Member],
     readings: &[Reading],
-    time: fn(&Reading) -> Option<u64>,
+    time: impl Fn(&Reading) -> Option<u64>,
 ) -> Vec<u64> {
     let mut machines: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
     for reading in readings {

@@ -5,6 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::carried::WORD_LIFETIME;
+use super::{Reading, TOLERANCE, micros};
+
 /// What a cut records besides its time, and the next epoch goes on from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -57,11 +60,24 @@ impl Standstill {
 
 /// An operator's word that the clocks were right when they showed this time. It counts only while they
 /// still show about that, so a record that lands late, or is read again after a restart, does nothing.
+/// Nor does it count for a clock that has been set since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeConfirmation {
     pub clocks: u64,
     /// If the cluster's time is ahead of them, it may run on from where it is.
     pub may_run_ahead: bool,
+}
+
+impl TimeConfirmation {
+    /// Whether clocks that show this time are not, or no longer, the ones that were confirmed.
+    pub fn has_lapsed(self, clocks: u64) -> bool {
+        (clocks + TOLERANCE).checked_sub(self.clocks).is_none_or(|age| age > micros(WORD_LIFETIME))
+    }
+
+    pub(super) fn vouches_for(self, reading: &Reading) -> bool {
+        let steady_since = reading.wall.saturating_sub(u64::from(reading.steady_millis) * 1000);
+        !self.has_lapsed(reading.wall) && steady_since <= self.clocks + TOLERANCE
+    }
 }
 
 impl TimeRecord {

@@ -6,6 +6,10 @@ const HOUR: i64 = 3600 * SECOND;
 const DAY: i64 = 24 * HOUR;
 const YEAR: i64 = 365 * DAY;
 
+fn reading(worker: WorkerIndex, wall: i64, carried: Option<u64>) -> Reading {
+    Reading { worker, wall: wall as u64, steady_millis: u16::MAX, carried }
+}
+
 /// One worker on each machine, and two coordinators. Every error is relative to the true time.
 #[derive(Default)]
 struct Cluster {
@@ -60,7 +64,7 @@ impl Cluster {
         let clocks = Vec::from_iter(errors.iter().map(|error| self.now(*error)));
         let readings =
             Vec::from_iter((0..).zip(&clocks).zip(&self.workers).map(|((worker, now), own)| {
-                Reading { worker, wall: now.unix_micros, carried: own.with(&answers, *now) }
+                reading(worker, now.unix_micros as i64, own.with(&answers, *now))
             }));
         let Verdict { time, proven, record, .. } = decide(self.previous, &members, &readings);
         self.previous.record = record;
@@ -107,7 +111,7 @@ fn a_minority_cannot_drag_the_time_along() {
 fn a_machine_has_one_vote_however_many_workers_it_runs() {
     let members = ["a:1", "a:2", "a:3", "b:1", "c:1"]
         .map(|address| Member { address: address.into(), ..Member::default() });
-    let reading = |(worker, wall)| Reading { worker, wall: wall as u64, carried: None };
+    let reading = |(worker, wall)| reading(worker, wall, None);
     let readings = Vec::from_iter((0..).zip([YEAR, YEAR, YEAR, DAY, DAY]).map(reading));
     assert_eq!(decide(Previous::default(), &members, &readings).time, Some(DAY as u64));
 }
@@ -116,7 +120,7 @@ fn a_machine_has_one_vote_however_many_workers_it_runs() {
 fn members_that_own_nothing_count_as_machines_so_a_lone_owner_cannot_move_the_time() {
     let members = ["a:1", "b:1", "c:1"]
         .map(|address| Member { address: address.into(), ..Member::default() });
-    let reading = Reading { worker: 0, wall: YEAR as u64, carried: Some(DAY as u64) };
+    let reading = reading(0, YEAR, Some(DAY as u64));
     assert_eq!(decide(Previous::default(), &members, &[reading]).time, Some(DAY as u64));
 }
 
@@ -271,5 +275,19 @@ fn a_confirmation_ends_with_its_standstill() {
         previous = cut.hash();
         assert!(log.accept(epoch + 1, &ControlRecord::Cut(cut)));
     }
+    assert_eq!(log.time_confirmation(), None);
+}
+
+#[test]
+fn a_confirmation_ends_once_the_clocks_have_been_set_back() {
+    use crate::{ControlLog, ControlRecord, Cut, next_view};
+    let mut log = ControlLog::default();
+    let view = next_view(None, vec![Member::default()], 4, epochwright_engine::Secret::PUBLIC);
+    let confirmation = TimeConfirmation { clocks: DAY as u64, may_run_ahead: false };
+    assert!(log.accept(0, &ControlRecord::View(view)));
+    assert!(log.accept(1, &ControlRecord::TimeConfirmation(confirmation)));
+    let standstill = Some(Standstill::TooFewMachines { clocks: (DAY - 2 * SECOND) as u64 });
+    let time = TimeRecord { standstill, ..TimeRecord::default() };
+    assert!(log.accept(2, &ControlRecord::Cut(Cut { view: 1, epoch: 1, time, ..Cut::default() })));
     assert_eq!(log.time_confirmation(), None);
 }

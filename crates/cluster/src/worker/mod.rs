@@ -165,6 +165,7 @@ impl Worker {
     /// Returns the [`Now::elapsed`] at which to call again if no event comes first.
     pub fn advance(&mut self, now: Now) -> Result<Option<Duration>, Halt> {
         self.context.now = now;
+        self.steps.clock.steady.measure(now);
         let retry = self.manage_replicas();
         self.inspect_store();
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use epochwright_engine::WorkerIndex;
 
-use crate::time::{CarriedTime, Reading, Standstill, Verdict, is_close};
+use crate::time::{CarriedTime, Reading, Standstill, SteadyRun, Verdict, is_close};
 use crate::worker::Now;
 
 #[derive(Default)]
 pub(crate) struct Clock {
+    pub(crate) steady: SteadyRun,
     carried: CarriedTime,
     /// Whether the coordinators may take what it carries.
     is_news: bool,
@@ -20,7 +21,8 @@ pub(crate) struct Clock {
 impl Clock {
     pub(crate) fn read(&self, worker: WorkerIndex, now: Now) -> Reading {
         let carried = self.carried.with(&self.coordinators, now);
-        Reading { worker, wall: now.unix_micros, carried }
+        let steady_millis = { self.steady }.measure(now).as_millis().try_into().unwrap_or(u16::MAX);
+        Reading { worker, wall: now.unix_micros, steady_millis, carried }
     }
 
     pub(crate) fn news(&self) -> CarriedTime {
@@ -54,7 +56,7 @@ mod tests {
 
     use super::*;
     use crate::Member;
-    use crate::time::{LastSends, Previous, decide};
+    use crate::time::{LastSends, Previous, TimeConfirmation, TimeRecord, decide};
 
     const START: u64 = 1_800_000_000_000_000;
 
@@ -94,6 +96,41 @@ mod tests {
             worst = worst.max(previous.time.abs_diff(START + micros));
         }
         worst
+    }
+
+    /// One of three machines runs for this many seconds, and its clock is confirmed after 100. It is set at the
+    /// given seconds, to be wrong by so many milliseconds. Returns the error of the last epoch's time, if it has one.
+    fn error_after_confirmation(seconds: u64, settings: &[(u64, i64)]) -> Option<i64> {
+        let mut clock = Clock::default();
+        let at = |second: u64| {
+            let error = settings.iter().rfind(|it| it.0 <= second).map_or(0, |it| it.1);
+            let unix_micros = (START + second * 1_000_000).saturating_add_signed(error * 1000);
+            Now { elapsed: Duration::from_secs(second), unix_micros }
+        };
+        (0..seconds).for_each(|second| _ = clock.steady.measure(at(second)));
+        let clocks = at(100).unix_micros;
+        let standstill = Some(Standstill::TooFewMachines { clocks });
+        let previous = Previous {
+            time: START,
+            record: TimeRecord { machines: 3, standstill, ..TimeRecord::default() },
+            confirmation: Some(TimeConfirmation { clocks, may_run_ahead: false }),
+        };
+        let verdict = decide(previous, &[Member::default()], &[clock.read(0, at(seconds))]);
+        verdict.time.map(|time| (time as i64 - (START + seconds * 1_000_000) as i64) / 1000)
+    }
+
+    #[test]
+    fn a_confirmation_counts_only_for_a_clock_that_has_not_been_set_since() {
+        assert_eq!(error_after_confirmation(125, &[]), Some(0));
+        assert_eq!(error_after_confirmation(135, &[]), None);
+        assert_eq!(error_after_confirmation(110, &[(0, 3_600_000), (100, 0)]), Some(0));
+        assert_eq!(error_after_confirmation(110, &[(105, 400)]), Some(400));
+        for error in [-2_200, 1_100, 2_200, 15_000] {
+            assert_eq!(error_after_confirmation(110, &[(105, error)]), None, "{error}");
+            assert_eq!(error_after_confirmation(110, &[(110, error)]), None, "{error}");
+        }
+        let creeping = Vec::from_iter((1..10).map(|n| (100 + n, 400 * n as i64)));
+        assert_eq!(error_after_confirmation(110, &creeping), None);
     }
 
     #[test]
