@@ -93,7 +93,8 @@ impl<'a> Choice<'a> {
         let latest = best.iter().map(of).fold(usual / FACTOR, f32::max);
         let late =
             BTreeSet::from_iter(self.present.iter().filter(|it| is_clearly_later(of(it), latest)));
-        debts.charge(now, self.members, self.lateness, [FACTOR * latest + MARGIN, usual]);
+        let terms = [FACTOR * latest + MARGIN, usual, demand.overrun(usual)];
+        debts.charge(now, self.members, self.lateness, terms);
         let is_due = |it: &&WorkerIndex| {
             self.slowdowns[usize::from(**it)].is_some()
                 || debts.is_due(&self.members[usize::from(**it)])

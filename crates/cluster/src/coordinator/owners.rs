@@ -162,7 +162,8 @@ impl Owners {
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
             None if health.is_at_home() && !is_anyone_late && !may_narrow => {
-                self.debts.charge(now, health.members, &lateness, [FACTOR * usual + MARGIN, usual]);
+                let terms = [FACTOR * usual + MARGIN, usual, self.demand.overrun(usual)];
+                self.debts.charge(now, health.members, &lateness, terms);
                 return None;
             }
             None => Choice::new(health, home, newest, &lateness, &slowdowns).improvement(

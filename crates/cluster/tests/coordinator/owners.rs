@@ -379,3 +379,24 @@ fn a_move_goes_on_through_handovers() {
     rig.workers[22].preloads = true;
     assert_eq!((rig.run(250), rig.home().members.len()), (1, 23));
 }
+
+/// Round trips take 3 ms, and four machines are the owners. Returns one of those too.
+fn narrow_and_distant() -> (Rig, usize) {
+    let mut rig = rig();
+    (0..12).for_each(|machine| delay(&mut rig, machine, if machine == 4 { 12 } else { 1 }));
+    assert_eq!((rig.run(4000), owning(&rig).len()), (1, 4));
+    let owner = owning(&rig).into_iter().find(|it| !team_of(&rig, 4).contains(it)).unwrap();
+    (rig, owner)
+}
+
+#[test]
+fn a_late_owner_goes_sooner_the_more_its_epochs_overrun() {
+    let time_to_go = |took_micros| {
+        let (mut rig, late) = narrow_and_distant();
+        rig.pace = Pace { took_micros, work_micros: 20_000, steps: 3, calls: 9000, ..rig.pace };
+        delay(&mut rig, late, 7);
+        (1..=200).find(|_| rig.run(10) > 0).map(|ticks| 10 * ticks).unwrap()
+    };
+    let (usual, long) = (time_to_go(15_000), time_to_go(60_000));
+    assert!(usual > 900 && long <= 550, "after {usual} and {long} ms");
+}
