@@ -38,6 +38,7 @@ mod moves;
 mod owners;
 mod probation;
 mod proposal;
+mod reputations;
 mod room;
 mod versions;
 

@@ -22,6 +22,7 @@ use super::detector::median;
 use super::echoes::{Echoes, Lateness};
 use super::heartbeats::ClusterHealth;
 use super::laggards::Laggards;
+use super::reputations::Reputations;
 use super::{Proposal, Reason};
 use crate::tuning::TUNING;
 use crate::{ControlLog, ControlRecord, Handover, Member};
@@ -30,6 +31,7 @@ use crate::{ControlLog, ControlRecord, Handover, Member};
 pub(super) struct Owners {
     echoes: Echoes,
     debts: Debts,
+    reputations: Reputations,
     /// When some member was last clearly later than the usual one, or the view changed.
     troubled: Duration,
     pub(super) demand: Demand,
@@ -131,6 +133,11 @@ impl Owners {
         let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
         if is_anyone_late {
             self.troubled = now;
+        }
+        // What is only remembered decides who owns, and not whether all do.
+        if has_teams {
+            let is_loaded = self.demand.is_heavy();
+            self.reputations.apply(now, health.members, &mut lateness, usual, is_loaded);
         }
         if log.is_handed_over() {
             self.was_narrow = !health.is_at_home();

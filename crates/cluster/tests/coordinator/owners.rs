@@ -400,3 +400,20 @@ fn a_late_owner_goes_sooner_the_more_its_epochs_overrun() {
     let (usual, long) = (time_to_go(15_000), time_to_go(60_000));
     assert!(usual > 900 && long <= 550, "after {usual} and {long} ms");
 }
+
+#[test]
+fn an_idle_cluster_chooses_the_machines_that_were_prompt_under_load() {
+    let (mut rig, noisy) = narrow_and_distant();
+    rig.busy_workers = 2.0;
+    delay(&mut rig, noisy, 12);
+    assert_eq!(rig.run(5000), 1);
+    rig.busy_workers = 0.0;
+    // Without calls its pings are the best of its team.
+    delay(&mut rig, noisy, 0);
+    assert_eq!(rig.run(5000), 0);
+    let team = team_of(&rig, noisy);
+    let owner = owning(&rig).into_iter().find(|it| team.contains(it)).unwrap();
+    delay(&mut rig, owner, 12);
+    assert_eq!(rig.run(2000), 1);
+    assert!(owning(&rig).is_disjoint(&[noisy, owner].into()), "{:?}", owning(&rig));
+}
