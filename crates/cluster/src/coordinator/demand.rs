@@ -4,12 +4,13 @@
 //! thirds of the time. And much of that time goes to the steps themselves, so it grows with the number of owners.
 //!
 //! So the limit is learned: it is the rate of calls for each owner when they were last *strained*, whatever the cause.
-//! That is when several epochs in a row
+//! That is when all epochs of half a second
 //!
 //! - leave calls waiting, or shed them; or
 //! - take much longer than their steps' round trips explain, with a good part of that time spent on work.
 //!
 //! A late owner makes epochs long too, but its round trips explain that. And the backlog of a pause does not count.
+//! A limit is dropped if the owners then do clearly more with ease.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,8 +18,10 @@ use std::time::Duration;
 use crate::tuning::TUNING;
 use crate::{Cut, Pace, overload};
 
-/// So many epochs in a row show strain.
+/// So many epochs in a row show strain, if they span this time. A load that starts at once meets cold caches and
+/// connections, and leaves a backlog for a few tenths of a second.
 const EPOCHS: usize = 5;
+const SPAN: Duration = TUNING.detection.pulse.saturating_mul(2);
 /// Owners that are less busy than this wait for something that more owners would not hasten, such as the log or one
 /// hot key. Long epochs alone are weaker evidence, and need twice as much.
 const LEAST_BUSY: f32 = 0.125;
@@ -42,6 +45,8 @@ struct Strain {
 pub(super) struct Demand {
     /// The last cuts, each with the time since the one before.
     recent: VecDeque<(Duration, Pace)>,
+    /// The time that those took.
+    span: Duration,
     last_cut: Duration,
     last_pace: Pace,
     owners_changed: Duration,
@@ -76,7 +81,14 @@ impl Demand {
             self.excused_until = self.excused_until.max(now + gap.min(TUNING.detection.standstill));
         } else if now >= self.excused_until {
             self.recent.push_back((gap, cut.pace));
-            self.recent.drain(..self.recent.len().saturating_sub(EPOCHS));
+            self.span += cut.pace.took().max(gap);
+            while let Some((gap, oldest)) =
+                self.recent.front().filter(|_| self.recent.len() > EPOCHS)
+                && self.span >= SPAN + oldest.took().max(*gap)
+            {
+                self.span -= oldest.took().max(*gap);
+                self.recent.pop_front();
+            }
         }
     }
 
@@ -86,6 +98,7 @@ impl Demand {
             self.note_strain(now);
         }
         self.recent.clear();
+        self.span = Duration::ZERO;
         (self.owners_changed, self.excused_until) = (now, now + TUNING.detection.standstill);
     }
 
@@ -103,11 +116,15 @@ impl Demand {
             it.took() > overload::Tuning::DEFAULT.min_work + crossings
         };
         let busy = share * self.recent_rate(|it| it.work_micros) / 1e6;
-        self.is_strained = self.recent.len() == EPOCHS
+        let is_complete = self.recent.len() >= EPOCHS && self.span >= SPAN;
+        self.is_strained = is_complete
             && ((busy >= LEAST_BUSY && self.recent.iter().all(|(_, it)| it.is_backlogged))
                 || (busy >= 2.0 * LEAST_BUSY && self.recent.iter().all(is_long)));
         if self.is_strained {
             self.note_strain(now);
+        } else if is_complete && !self.recent.iter().any(|it| it.1.is_backlogged || is_long(it)) {
+            let carried = share * self.recent_rate(|it| it.calls);
+            self.strain.take_if(|it| EBB * carried > it.limit);
         }
     }
 
@@ -118,9 +135,8 @@ impl Demand {
 
     /// How much of this the recent epochs had for each second.
     fn recent_rate(&self, of: fn(&Pace) -> u32) -> f32 {
-        let span = self.recent.iter().map(|(gap, it)| it.took().max(*gap)).sum::<Duration>();
         self.recent.iter().map(|(_, it)| of(it) as f32).sum::<f32>()
-            / span.as_secs_f32().max(f32::EPSILON)
+            / self.span.as_secs_f32().max(f32::EPSILON)
     }
 
     /// The workers that the calls would keep busy if the owners were few.

@@ -417,3 +417,26 @@ fn an_idle_cluster_chooses_the_machines_that_were_prompt_under_load() {
     assert_eq!(rig.run(2000), 1);
     assert!(owning(&rig).is_disjoint(&[noisy, owner].into()), "{:?}", owning(&rig));
 }
+
+#[test]
+fn the_backlog_with_which_a_load_begins_does_not_widen_the_owners_but_a_lasting_one_does() {
+    let mut rig = narrow_under(0.0, true);
+    rig.has_short_epochs = true;
+    let behind = Pace { took_micros: 10_000, work_micros: 25_000, calls: 2500, ..rig.pace };
+    rig.pace = behind;
+    assert_eq!(rig.run(400), 0);
+    rig.pace.is_backlogged = false;
+    assert_eq!(rig.run(2000), 0);
+    rig.pace = behind;
+    assert_eq!((rig.run(600), owning(&rig).len()), (1, 8));
+}
+
+#[test]
+fn the_owners_narrow_again_once_they_have_done_far_more_than_their_limit_with_ease() {
+    let mut rig = narrow_under(0.34, true);
+    rig.pace.calls = 15_000;
+    assert_eq!((rig.run(600), owning(&rig).len()), (1, 8));
+    rig.pace = Pace { took_micros: 10_000, is_backlogged: false, calls: 7500, ..rig.pace };
+    (rig.busy_workers, rig.has_short_epochs) = (2.0, true);
+    assert_eq!((rig.run(3000), owning(&rig).len(), rig.run(20_000)), (1, 4, 0));
+}

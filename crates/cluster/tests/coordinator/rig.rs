@@ -119,6 +119,8 @@ pub(crate) struct Rig {
     /// The part of that which functions take, if it is not all.
     pub(crate) running_workers: Option<f32>,
     pub(crate) pace: Pace,
+    /// Cuts come with every tick, and not only with every round.
+    pub(crate) has_short_epochs: bool,
     /// That of all evictions.
     pub(crate) evidence: Vec<String>,
 }
@@ -164,6 +166,7 @@ impl Rig {
             busy_workers: 0.0,
             running_workers: None,
             pace: Pace::default(),
+            has_short_epochs: false,
             evidence: Vec::new(),
         }
     }
@@ -309,7 +312,7 @@ impl Rig {
             let is_whole = self.is_whole();
             self.epoch += u64::from(is_whole);
             (0..self.workers.len()).for_each(|worker| self.tick(worker, is_round));
-            if is_round && is_whole {
+            if (is_round || self.has_short_epochs) && is_whole {
                 self.cut(None);
             }
             if let Some(upgrade) = if is_round { self.upgrade } else { self.rival_upgrade } {
