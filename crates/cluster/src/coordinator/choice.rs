@@ -140,9 +140,12 @@ impl<'a> Choice<'a> {
             let is_late = is_clearly_later(lateness, usual);
             // However busy the others get, they do a laggard's work sooner than it would.
             let bearable = self.slowdowns[group[0]].filter(|_| group.len() == 1).unwrap_or(0.0);
+            // It would need over twice the others' time for an equal share, so it must save them as much to join.
+            let stands_by = group.iter().all(|at| !self.present.contains(&(*at as WorkerIndex)));
             let fits = |owners: &Vec<_>| {
                 let share = largest_share(owners);
                 (is_late && demand.can_carry(share))
+                    || (is_late && self.has_teams && stands_by && share <= FACTOR * equal_share)
                     || demand.has_headroom(share)
                     || share <= bearable * equal_share
             };

@@ -440,3 +440,12 @@ fn the_owners_narrow_again_once_they_have_done_far_more_than_their_limit_with_ea
     (rig.busy_workers, rig.has_short_epochs) = (2.0, true);
     assert_eq!((rig.run(3000), owning(&rig).len(), rig.run(20_000)), (1, 4, 0));
 }
+
+#[test]
+fn however_busy_the_owners_are_a_late_machine_stays_out_while_two_of_its_team_are_prompt() {
+    let mut rig = rig();
+    delay(&mut rig, 4, 4);
+    assert_eq!((rig.run(2000), owning(&rig).len()), (1, 4));
+    rig.busy_workers = 14.0;
+    assert_eq!((rig.run(5000), owning(&rig).len(), owning(&rig).contains(&4)), (1, 11, false));
+}
