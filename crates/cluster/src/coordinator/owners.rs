@@ -12,7 +12,7 @@
 //! Without teams, any two machines hold all copies of some partition. Only [laggards](super::laggards) are left out
 //! there, and each returns once it has recovered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::choice::{Choice, FACTOR, MARGIN, holders, is_clearly_later, is_ready, largest_share};
@@ -129,6 +129,14 @@ impl Owners {
             let own =
                 if measured.has_stopped(usual) { own.max(2.0 * measured.silence) } else { own };
             *lateness = Lateness { own: measured.own.max(own), ..measured };
+        }
+        // Each worker has its own probers, so those of a machine that has stopped are noticed one by one.
+        let stopped = health.members.iter().zip(&lateness).filter(|it| it.1.has_stopped(usual));
+        let stopped =
+            BTreeMap::from_iter(stopped.map(|(member, it)| (member.machine(), it.silence)));
+        for (member, lateness) in health.members.iter().zip(&mut lateness) {
+            let silence = stopped.get(member.machine()).copied().unwrap_or(0.0);
+            lateness.machine = lateness.machine.max(silence);
         }
         let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
         if is_anyone_late {

@@ -449,3 +449,19 @@ fn however_busy_the_owners_are_a_late_machine_stays_out_while_two_of_its_team_ar
     rig.busy_workers = 14.0;
     assert_eq!((rig.run(5000), owning(&rig).len(), owning(&rig).contains(&4)), (1, 11, false));
 }
+
+#[test]
+fn one_handover_leaves_out_a_silent_machine_although_its_workers_are_noticed_one_by_one() {
+    let mut rig = Rig::running_in_zones(96, 8, Some(3));
+    rig.workers.iter_mut().for_each(|worker| worker.keeps_standbys = true);
+    rig.announce_checkpoint();
+    rig.workers.iter_mut().for_each(|worker| worker.delay = Duration::from_millis(2));
+    // The others could not carry twice this without a machine.
+    rig.busy_workers = 40.0;
+    assert_eq!(rig.run(3000), 0);
+    rig.frozen = vec![Node::Worker(7)];
+    assert!((0..20).any(|_| rig.run(10) == 1));
+    assert_eq!(rig.members(), Vec::from_iter(8..96));
+    rig.frozen.extend((0..7).map(Node::Worker));
+    assert_eq!((rig.run(1000), rig.home().number), (0, 1));
+}
