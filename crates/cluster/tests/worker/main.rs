@@ -193,6 +193,7 @@ scenarios! {
     all_workers_lost
     standbys
     standby_too_large
+    standby_with_a_gap
     planned_move
     move_without_feeds
     newcomer_lists_the_store

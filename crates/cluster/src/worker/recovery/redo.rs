@@ -12,6 +12,7 @@
 //! Left out: sending replies, which gateways ask for again.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use epochwright_engine::{Epoch, PartitionId, Writes, limits};
@@ -29,8 +30,8 @@ use crate::{ProgressCounter, Wait};
 /// each is copied several times on its way. It holds at most this many, since few members read them.
 const RECORDS_IN_A_ROUND: usize = 16;
 
-/// The partitions of all members that lack some writes, each with the last epoch that it has.
-type Gaps = BTreeMap<PartitionId, Epoch>;
+/// The partitions of all members that lack some writes, each with the first and the last epoch that it may lack.
+type Gaps = BTreeMap<PartitionId, RangeInclusive<Epoch>>;
 
 #[derive(Default)]
 pub(crate) struct Redo {
@@ -103,7 +104,7 @@ impl Redo {
             let decode =
                 |it| postcard::from_bytes::<Vec<_>>(it).expect("bytes from another worker");
             let gaps = Gaps::from_iter(told.iter().flat_map(|it| decode(it)));
-            self.filled.through = gaps.values().copied().min().unwrap_or(target);
+            self.filled.through = gaps.values().map(|it| it.start() - 1).min().unwrap_or(target);
             self.gaps = Some(gaps);
         }
         self.filled.through = self.filled.through.max(membership.epoch());
@@ -205,7 +206,7 @@ fn send(
     let owners = &membership.view.placement.owners;
     let mut by_owner = vec![RedoBatch::new(); membership.view.members.len()];
     for (epoch, writes) in outputs {
-        let is_lacked = |id| gaps.get(&id).is_some_and(|reach| reach < epoch);
+        let is_lacked = |id| gaps.get(&id).is_some_and(|gap| gap.contains(epoch));
         for (id, part) in writes.by_partition().filter(|(id, _)| is_lacked(*id)) {
             let owner = usize::from(owners[id as usize]);
             by_owner[owner].push((*epoch, id, serde_bytes::Bytes::new(part)));
@@ -244,7 +245,7 @@ fn next_round<'a>(
         let cut = accepted.cut();
         let done = if cut.epoch == from.through + 1 { from.outputs } else { 0 };
         for (index, (location, seal)) in cut.logged_outputs().enumerate().skip(done) {
-            let mut lacking = gaps.iter().filter(|(_, reach)| **reach < cut.epoch);
+            let mut lacking = gaps.iter().filter(|(_, gap)| gap.contains(&cut.epoch));
             if lacking.any(|(id, _)| history.may_have_written(cut, seal, *id)) {
                 if bytes >= room {
                     return (Filled { through: cut.epoch - 1, outputs: index }, outputs);

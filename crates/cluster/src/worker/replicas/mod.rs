@@ -27,6 +27,7 @@ mod save_ahead;
 mod sweep;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -154,12 +155,17 @@ impl Replicas {
         self.drop_all(cx);
     }
 
-    /// The owned partitions that cannot get to the last cut by themselves, and how far they can.
-    pub(super) fn gaps(&mut self, cx: &Context) -> Vec<(PartitionId, Epoch)> {
+    /// The owned partitions that cannot get to the last cut by themselves, and the epochs that they may lack. A
+    /// standby that has missed a dead owner's last output has usually been fed all later ones.
+    pub(super) fn gaps(&mut self, cx: &Context) -> Vec<(PartitionId, RangeInclusive<Epoch>)> {
         self.owned_mut().for_each(|replica| replica.extend_reach(cx));
         let owned = self.all.iter().filter(|(_, replica)| replica.role == Role::Owner);
-        let gaps = owned.map(|(id, replica)| (*id, replica.reach));
-        gaps.filter(|(_, reach)| *reach < cx.history.last_epoch()).collect()
+        let behind = owned.filter(|(_, replica)| replica.reach < cx.history.last_epoch());
+        // A replay takes the partitions into the engine, and so drops what they have been fed.
+        let keeps_parts = cx.can_redo_all();
+        let last =
+            |it: &Replica| it.last_lacked(&cx.history).filter(|_| keeps_parts && it.is_held());
+        behind.map(|(id, it)| (*id, it.reach + 1..=last(it).unwrap_or(Epoch::MAX))).collect()
     }
 
     /// The owned partitions have been given all their writes up to `epoch`, and some perhaps the next.

@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Changes, Epoch, PartitionId, Standby};
 
-use crate::ViewNumber;
 use crate::worker::Context;
 use crate::worker::checkpoint::history::History;
+use crate::{Cut, ViewNumber};
 
 /// A planned move no longer waits for a feed that has brought nothing for this long. By then its
 /// connection has been replaced twice.
@@ -153,15 +153,22 @@ impl Replica {
             // The members of a later view may have replayed such an epoch, and with other results.
             let may_be_replayed =
                 !cx.can_redo(cut) && cut.view < history.view_number() && cut.epoch > history.base();
-            let lacks_writes = self.find((cut.epoch, cut.view)).is_err()
-                && cut
-                    .logged_outputs()
-                    .any(|(_, seal)| history.may_have_written(cut, seal, self.id));
-            if cut.outputs.is_none() || may_be_replayed || lacks_writes {
+            if cut.outputs.is_none() || may_be_replayed || self.lacks_writes(history, cut) {
                 return;
             }
             (self.reach, self.stuck_since) = (cut.epoch, None);
         }
+    }
+
+    fn lacks_writes(&self, history: &History, cut: &Cut) -> bool {
+        self.find((cut.epoch, cut.view)).is_err()
+            && cut.logged_outputs().any(|(_, seal)| history.may_have_written(cut, seal, self.id))
+    }
+
+    /// The last accepted epoch whose writes it lacks.
+    pub(super) fn last_lacked(&self, history: &History) -> Option<Epoch> {
+        let cuts = history.cuts(self.reach + 1..=Epoch::MAX);
+        cuts.filter(|cut| self.lacks_writes(history, cut)).last().map(|cut| cut.epoch)
     }
 
     pub(super) fn can_apply(&self) -> bool {
