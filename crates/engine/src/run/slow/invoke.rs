@@ -142,7 +142,10 @@ impl SlowRuns {
         let standing = self.standings.get(usize::from(function.0)).filter(|_| !self.stays);
         let Some(&standing) = standing else { return Place::Step };
         let is_taken = !is_optional && self.name.1.is_none() && self.turns.contains_key(&entity);
-        if standing.trips == 0 && self.open.is_none() && !is_taken {
+        let trial = self.trials[usize::from(function.0)];
+        let was_tried = trial.is_some_and(|(epoch, name)| epoch == self.epoch && name != self.name);
+        let has_trips = standing.trips > 0 && (standing.is_suspect() || !was_tried);
+        if !has_trips && self.open.is_none() && !is_taken {
             return Place::Step;
         }
         let (root, queue) = (self.standings[usize::from(self.root.0)], self.records.len());
@@ -163,7 +166,7 @@ impl SlowRuns {
         if is_optional && is_slow {
             return Place::Nowhere;
         }
-        let wants_helper = is_slow || standing.trips > 0 || root.takes_callees;
+        let wants_helper = is_slow || has_trips || root.takes_callees;
         // It uses what its waiting caller has not written yet, which is in no other process and in no dialogue.
         if shares_memory && !record.stays && (wants_helper || record.has_work()) {
             record.stays = true;
@@ -229,6 +232,7 @@ impl SlowRuns {
         }
         let bytes = start.len();
         let at = record.dialogues.start(function, start);
+        self.trials[usize::from(function.0)] = Some((self.epoch, self.name));
         self.spend(function, bytes);
         Place::Dialogue(at)
     }

@@ -149,6 +149,8 @@ pub(crate) struct SlowRuns {
     helpers: Option<Box<dyn Helpers>>,
     /// By function.
     standings: Vec<Standing>,
+    /// By function, the last request for which it began in a helper, and in which epoch.
+    trials: Vec<Option<(Epoch, Name)>>,
     /// No record and no turn exists, so a function without trips simply runs. This is the only test on the hot path.
     is_calm: bool,
     /// No function of the present run may leave the step.
@@ -176,6 +178,7 @@ impl SlowRuns {
         Self {
             helpers,
             standings: vec![first; application.functions().len()],
+            trials: vec![None; application.functions().len()],
             is_calm: true,
             stays: false,
             name: (RequestHash(0), None),

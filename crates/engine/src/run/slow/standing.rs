@@ -4,6 +4,7 @@
 //! So a slow run earns its function about as much time in trips as it would have stalled, and quick runs use
 //! that up. A function that is sometimes slow stays in helpers for as long as that pays, and a quick one that once
 //! seemed slow soon leaves them. A new function has a few trips, since nothing is known about it.
+//! It spends those on one request in each epoch, since on virtual machines all of them would stall a step for 30 ms.
 
 use std::time::Duration;
 
@@ -28,6 +29,11 @@ pub(super) fn trips_for(time: Duration) -> u32 {
 impl Standing {
     pub(super) fn unproven() -> Self {
         Self { trips: TUNING.slow.first_trips, ..Self::default() }
+    }
+
+    /// Whether it has trips for another reason than being new.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.is_slow || self.takes_callees
     }
 
     pub(super) fn earn(&mut self, trips: u32) {
