@@ -24,7 +24,7 @@ So neither the busy time nor an epoch's length tells load from noise by itself.
 | Widen whenever calls wait | Not enough. In that run they waited in the gateways, and hardly at the readers. And every pause leaves a backlog. |
 | **Learn the limit from strain** | Chosen. |
 
-Each cut says how long the epoch before took, how many calls it began, how much the engines worked, and whether calls were left waiting or shed, or a gateway's backlog kept growing. The owners are strained after five such epochs, or after five that took 16 ms more than twice their steps' round trips.
+Each cut says how long the epoch before took, how many calls it began, how much the engines worked, and whether calls were left waiting or shed, or a gateway's backlog kept growing. The owners are strained after five such epochs, or after five that took 16 ms more than twice their steps' round trips. Those must [now span half a second](tail-episodes.md#the-changes).
 The rate of calls for each owner then becomes the limit, and the owners widen to have room for twice that. The limit holds while the rate does, for up to five minutes. Two seconds after the rate has fallen by a third, the owners narrow again.
 
 Three things guard against a mistake. A late owner's round trips explain its long epochs. A pause excuses its backlog for as long again, and a view for a second. And owners that are under a quarter busy, or an eighth with a backlog, wait for something else.

@@ -25,7 +25,7 @@ A handover adds 30 to 160 ms to the calls of 200 ms. The model makes about as ma
 The longer average did as well as the debt, but it would be four times slower where noise is severe. The debt counts by how many times a machine is too late, so a severe case is as quick as before. It is 50 ms and a hundred usual round trips.
 
 **One run on the VMs speaks against that debt.** The hosts were very noisy, with a limit of 16 to 21 ms at p50. The sale had 49 / 292 ms. Three handovers made the p99, and most of their delay was the wait before each, with epochs of 90 to 176 ms on an owner that was losing three cores.
-The model had such an owner cost far less. The debt also grows with the usual round trip, and so is largest on such hosts. Charging it by the epochs' own length, which cuts now carry, is the next thing to try.
+The model had such an owner cost far less. The debt also grows with the usual round trip, and so is largest on such hosts. So it is now [also charged by the epochs' own length](tail-episodes.md#the-changes).
 
 ## Other changes
 
