@@ -46,7 +46,7 @@ We listed each epoch's steps, and what each owner's engine threads did in it.
 | it has been an owner under this load before | 12 to 30 | mostly 0 to 3 |
 | it has not | 16 to 38 | **10 to 73** |
 | the same without helpers | 13 to 36 | 0 to 5 |
-| the same with change 7 | 4 to 11 | 1 to 6 |
+| the same with change 7 | 4 to 25 | 0 to 6 |
 
 **The largest part was [the trial of new functions in a helper](slow-functions.md).** Each worker made 128 trips for each function within one step. A trip was meant to cost 8 µs, and on these machines costs over ten times that.
 The same happened in every load's first epoch. The next epochs then took only a few hundred calls, as we read it because the calls had seemed dear, and a backlog built up for 0.3 s. That alone is the slowest 1% of a run, and it looked like strain.
