@@ -85,3 +85,8 @@ These come from [the logs of those runs](where-the-time-goes.md#what-stands-in-t
 - **An election soon after a transfer of the log's lead** has now been seen twice. It can choose the worst replica, which then leads for at least 5 s.
 - **In one run of aa1f1c5d a few calls took 11 and 18 s,** around two handovers. We did not find out why.
 - **Lateness that builds up slowly** still gives moments of 300 to 1,000 ms before its handover. A handover also replaces prompt owners, by standbys that look better only because they have less to do.
+
+## What is tested
+
+The cluster's tests, five of the engine's suites with the serial oracle, and the simulator's quick tests pass. Not run: the simulator's slow seeds, any test with real processes, and the search for planted bugs, of which two were planted anew.
+The tests of helpers matter most for change 7. Change 6 alters what workers tell each other in a recovery, and the protocol's record was not checked.

@@ -144,13 +144,13 @@ impl Demand {
         self.busy.min(OVERHEAD * self.running.max(self.last_running))
     }
 
-    /// The part of the last epoch that neither its work nor steps with this round trip explain. The first epochs of a
-    /// view have a backlog, and say nothing.
-    pub(super) fn overrun(&self, round_trip: f32) -> f32 {
+    /// The part of the last epoch that neither its work nor steps with the usual round trip explain. The first
+    /// epochs of a view have a backlog, and say nothing.
+    pub(super) fn overrun(&self, usual: f32) -> f32 {
         let Some((_, pace)) = self.recent.back().filter(|(_, it)| it.calls > 0) else { return 0.0 };
         let least = overload::Tuning::DEFAULT.min_work.as_secs_f32();
         let work = (self.share * pace.work_micros as f32 / 1e6).max(least);
-        (1.0 - (work + f32::from(pace.steps) * round_trip) / pace.took().as_secs_f32()).max(0.0)
+        (1.0 - (work + f32::from(pace.steps) * usual) / pace.took().as_secs_f32()).max(0.0)
     }
 
     /// Whether the load is more than one worker could do.

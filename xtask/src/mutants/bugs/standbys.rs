@@ -12,7 +12,7 @@ pub(super) const AREA: Area = Area {
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a standby that is behind passes for up to date",
-        edits: &[("cluster/src/worker/replicas/replica.rs", "may_be_replayed || lacks_writes", "may_be_replayed || lacks_writes && !self.is_held()")],
+        edits: &[("cluster/src/worker/replicas/replica.rs", "may_be_replayed || self.lacks_writes(history, cut)", "may_be_replayed || self.lacks_writes(history, cut) && !self.is_held()")],
     },
     Mutant {
         bug: "a standby applies writes whose cut was not accepted",
@@ -24,7 +24,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a partition whose owner and standby are both lost misses the first epoch of its gap",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "|reach| reach < epoch", "|reach| *reach + u64::from(*reach == cx.history.base()) < *epoch")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "|gap| gap.contains(epoch)", "|gap| gap.contains(epoch) && !(epoch == gap.start() && *epoch == cx.history.base() + 1)")],
     },
     Mutant {
         bug: "a promoted standby leaves out the changes of a checkpoint that was never announced",
