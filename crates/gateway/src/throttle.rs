@@ -6,6 +6,9 @@
 //! (Beyer et al., 2016). The surplus discovers any new capacity, and shows the workers that the
 //! overload continues. Gateways need not coordinate, because each follows its own replies.
 //!
+//! A batch's calls of one flow pass or are refused together, as far as the rate allows. One line can then refuse
+//! a whole batch, where a line for each call would take more of the network than the calls that run.
+//!
 //! Each token has flows of its own, so no token is throttled for the calls of another.
 //!
 //! The functions that have [grown with](crate::mix) a throttled one are throttled too.
@@ -14,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, Guard};
 use epochwright_cluster::overload::{Flow, Flows, Tuning};
@@ -50,8 +53,8 @@ impl Throttle {
     }
 
     pub(crate) fn gate(&self) -> Gate<'_> {
-        let (limiters, refusals) = (self.limiters.load(), BTreeMap::new());
-        Gate { throttle: self, limiters, refusals, has_retries: false }
+        let (limiters, turns) = (self.limiters.load(), BTreeMap::new());
+        Gate { throttle: self, limiters, turns, has_retries: false }
     }
 
     fn nanos(&self, time: Instant) -> u64 {
@@ -71,13 +74,22 @@ impl Throttle {
     }
 }
 
-/// One thread's use of the throttle, for a short run of calls. A refusal writes nothing that threads share.
+/// One request's use of the throttle. A refusal writes nothing that threads share.
 pub(crate) struct Gate<'a> {
     throttle: &'a Throttle,
     limiters: Guard<Arc<BTreeMap<Flow, Arc<RateLimiter>>>>,
-    refusals: BTreeMap<Flow, u32>,
+    turns: BTreeMap<Flow, Turn>,
     /// The calls were sent before. A retry is no new demand, so its refusal is not counted.
     pub(crate) has_retries: bool,
+}
+
+/// What a gate has done with one flow's calls so far.
+#[derive(Clone, Copy)]
+enum Turn {
+    Unasked,
+    Passes,
+    /// With the refusals that the limiter has not been told of.
+    Refuses(u32),
 }
 
 impl Gate<'_> {
@@ -89,23 +101,47 @@ impl Gate<'_> {
         else {
             return true;
         };
-        let now = self.throttle.nanos(now);
-        let earliest = now.saturating_sub(TUNING.rate_window.as_nanos() as u64);
-        let advance =
-            |next: u64| (next <= now).then(|| next.max(earliest) + limiter.interval.load(Relaxed));
-        let is_allowed = limiter.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
-        if !is_allowed && !self.has_retries {
-            *self.refusals.entry(*flow).or_default() += 1;
+        let (now, turn) = (self.throttle.nanos(now), self.turns.entry(*flow));
+        let (turn, refusal) = (turn.or_insert(Turn::Unasked), u32::from(!self.has_retries));
+        *turn = match *turn {
+            Turn::Unasked if limiter.take(now, Duration::ZERO) => Turn::Passes,
+            // Later requests pay that back, and an epoch's work more hardly lengthens the queue.
+            Turn::Passes if limiter.take(now, TUNING.min_work) => Turn::Passes,
+            Turn::Refuses(calls) => Turn::Refuses(calls + refusal),
+            Turn::Unasked | Turn::Passes => Turn::Refuses(refusal),
+        };
+        matches!(turn, Turn::Passes)
+    }
+
+    /// Catches up with the throttle, after other tasks have run.
+    pub(crate) fn resume(&mut self) {
+        self.report_refusals();
+        self.limiters = self.throttle.limiters.load();
+    }
+
+    fn report_refusals(&mut self) {
+        for (flow, turn) in &mut self.turns {
+            if let Turn::Refuses(calls @ 1..) = turn {
+                self.limiters[flow].refusals.fetch_add(std::mem::take(calls), Relaxed);
+            }
         }
-        is_allowed
     }
 }
 
 impl Drop for Gate<'_> {
     fn drop(&mut self) {
-        for (flow, calls) in &self.refusals {
-            self.limiters[flow].refusals.fetch_add(*calls, Relaxed);
-        }
+        self.report_refusals();
+    }
+}
+
+impl RateLimiter {
+    /// Takes the next call's place, if that is at most `ahead` of `now`.
+    fn take(&self, now: u64, ahead: Duration) -> bool {
+        let earliest = now.saturating_sub(TUNING.rate_window.as_nanos() as u64);
+        let latest = now + ahead.as_nanos() as u64;
+        let advance =
+            |next: u64| (next <= latest).then(|| next.max(earliest) + self.interval.load(Relaxed));
+        self.next.fetch_update(Relaxed, Relaxed, advance).is_ok()
     }
 }
 
@@ -242,5 +278,42 @@ impl Rate {
         let kept = (rate_window.as_secs_f64() / self.seconds).min(1.0);
         (self.calls, self.seconds, self.has_replies) =
             (self.calls * kept, self.seconds * kept, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many calls pass of each batch, if one comes each millisecond for a second.
+    fn passed(batch_calls: usize, calls_a_second: u64) -> Vec<usize> {
+        let (start, flows) = (Instant::now(), Flows::of("seat", "a", "purchase"));
+        let interval = (1_000_000_000 / calls_a_second).into();
+        let limiter = Arc::new(RateLimiter { interval, ..RateLimiter::default() });
+        let throttle = Throttle::new(start);
+        throttle.limiters.store(Arc::new([(flows.function, limiter)].into()));
+        let batch = |millisecond| {
+            let (mut gate, now) = (throttle.gate(), start + Duration::from_millis(millisecond));
+            let allows = |_: &usize| {
+                gate.resume();
+                gate.allows(flows, now)
+            };
+            (0..batch_calls).filter(allows).count()
+        };
+        (0..1000).map(batch).collect()
+    }
+
+    #[test]
+    fn batches_pass_or_are_refused_whole_at_the_same_rate() {
+        let passed = passed(1000, 250_000);
+        assert!(passed.iter().all(|calls| [0, 1000].contains(calls)), "{passed:?}");
+        assert_eq!(passed.iter().sum::<usize>(), 250_000);
+    }
+
+    #[test]
+    fn a_batch_borrows_no_more_than_an_epochs_work() {
+        let passed = passed(1000, 1000);
+        assert_eq!(passed.iter().max(), Some(&17));
+        assert!((1000..=1017).contains(&passed.iter().sum::<usize>()), "{passed:?}");
     }
 }

@@ -151,10 +151,9 @@ impl<'a> Validator<'a> {
     }
 
     /// Catches up with the time and the throttle, after other tasks have run.
-    pub(crate) fn resume(&mut self, throttle: &'a Throttle) {
-        let has_retries = self.gate.has_retries;
-        (self.gate, self.now) = (throttle.gate(), Instant::now());
-        self.gate.has_retries = has_retries;
+    pub(crate) fn resume(&mut self) {
+        self.gate.resume();
+        self.now = Instant::now();
         self.patience = self.catalog.checks.patience(self.caller.client(), self.now);
     }
 

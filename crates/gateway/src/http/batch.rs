@@ -12,7 +12,7 @@ use hyper::body::{Frame, Incoming};
 use hyper::http::request::Parts;
 use memchr::memmem::Finder;
 
-use super::response::{Frames, NDJSON, Response, streamed, whole};
+use super::response::{Frames, JSON, NDJSON, Response, streamed, whole};
 use super::{Frontend, body, routes};
 use crate::backpressure::Account;
 use crate::caller::Caller;
@@ -65,10 +65,11 @@ impl Frontend {
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
         let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller)
             .with_retries(head.headers.contains_key("epochwright-retry"));
-        let mut rest = &lines[..];
+        let (mut rest, mut overloaded) = (&lines[..], 0);
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), unread);
-            let (calls, reads) = self.validate_some(&mut rest, parent, &mut validator, &mut client);
+            let (calls, reads) =
+                self.validate_some(&mut rest, parent, &mut validator, &mut client, &mut overloaded);
             let fits = account.bytes.may_take(body.bytes.len(), TUNING.backlog.bytes);
             let calls = Submission::new(calls, client, &mut admitted, account);
             self.submit_some(false, fits, calls, account, received).await;
@@ -82,7 +83,7 @@ impl Frontend {
             if !rest.is_empty() {
                 validator.finish_check().await;
                 tokio::task::yield_now().await;
-                validator.resume(&self.backpressure.throttle);
+                validator.resume();
                 // Rejections can be far larger than their lines.
                 if !unread.may_grow(0, TUNING.backlog.unread_bytes) {
                     return Err(Refusal::OVERLOADED);
@@ -92,6 +93,11 @@ impl Frontend {
         drop((sender, validator, admitted, unparsed, unparsed_reads, lines));
         drop(body);
 
+        if count > 1 && overloaded == count {
+            // The metrics have counted each line already.
+            let mut text = Vec::new();
+            return Ok(whole(Refusal::OVERLOADED.write(None, &mut text), JSON, text));
+        }
         Ok(match chunks.next().await {
             None if count == 0 => whole(StatusCode::OK, NDJSON, ""),
             None => return Err(Refusal::UNAVAILABLE),
@@ -101,13 +107,14 @@ impl Frontend {
     }
 
     /// Validates up to one submission's worth of lines from the start of `lines`, and answers the
-    /// invalid ones. Returns the calls and the reads.
+    /// invalid ones. Returns the calls and the reads, and adds those that it had no room for to `overloaded`.
     fn validate_some(
         &self,
         lines: &mut &[&[u8]],
         parent: &Parent,
         validator: &mut Validator<'_>,
         client: &mut ReplyWriter,
+        overloaded: &mut usize,
     ) -> (Calls, Calls) {
         let most = lines.len().min(TUNING.append.submission_calls);
         let bytes: usize = lines[..most].iter().map(|line| line.len()).sum();
@@ -126,6 +133,7 @@ impl Frontend {
                     // These come in crowds.
                     client.expect(lines.len().min(most));
                 }
+                *overloaded += usize::from(refusal == Refusal::OVERLOADED);
                 client.write(0, &self.metrics, |out| refusal.write(id, out));
             };
             match Line::parse(line) {

@@ -73,7 +73,7 @@ impl Frontend {
                 request.add_line(line).await?;
             }
             tokio::task::yield_now().await;
-            request.validator.resume(&self.backpressure.throttle);
+            request.validator.resume();
         }
         Ok(respond(request.open()))
     }

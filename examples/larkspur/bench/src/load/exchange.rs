@@ -227,7 +227,8 @@ impl Exchange {
         match status {
             StatusCode::SERVICE_UNAVAILABLE => {
                 self.send_loop.complain(response);
-                self.gateway_failed = true;
+                // The other gateways are as full, and would only get this one's calls too.
+                self.gateway_failed = memchr::memmem::find(body, br#""overloaded""#).is_none();
                 self.retry_the_rest(Failure::Refused);
             }
             // A proxy reports a broken connection or a timeout with these.
