@@ -178,11 +178,13 @@ impl Replicas {
 
     /// Whether a partition that it stores has long lacked some writes. As its owner, it would get them from the log.
     pub(super) fn is_keeper_unfed(&self, cx: &Context) -> bool {
+        let is_long = |since: Option<Duration>| {
+            since.is_some_and(|at| cx.now.elapsed - at >= TUNING.detection.overdue)
+        };
         let mut kept = cx.keeper.partitions().iter().filter_map(|id| self.all.get(id));
-        kept.any(|it| {
-            it.reach < cx.history.last_epoch()
-                && it.unfed_since.is_some_and(|at| cx.now.elapsed - at >= TUNING.detection.overdue)
-        })
+        // The worker asks whenever it wakes, and a search for each partition would be 3% of its work.
+        is_long(self.sweep.unfed_since)
+            && kept.any(|it| it.reach < cx.history.last_epoch() && is_long(it.unfed_since))
     }
 
     /// How many owned partitions have yet to be loaded.

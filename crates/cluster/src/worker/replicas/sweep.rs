@@ -40,6 +40,8 @@ pub(super) struct Sweep {
     pub(super) prepared: Option<u64>,
     pub(super) bytes: usize,
     holds: PartitionSet,
+    /// No replica has been unfed for longer. Only the end of a sweep finds one unfed.
+    pub(super) unfed_since: Option<Duration>,
 }
 
 impl Sweep {
@@ -121,6 +123,7 @@ impl Replicas {
                 replica.unfed_since.get_or_insert(now);
             }
         }
+        self.sweep.unfed_since = self.all.values().filter_map(|it| it.unfed_since).min();
         self.give_up(cx, |it| {
             it.stuck_since.is_some_and(|at| now - at >= PATIENCE) && !it.is_unfed_heir(now)
         });
