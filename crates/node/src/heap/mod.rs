@@ -26,7 +26,10 @@ use std::{fs, io, thread};
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set_default, mi_option_t};
 use mimalloc::MiMalloc;
-use nix::libc::{MADV_DONTNEED, MADV_POPULATE_WRITE, PR_SET_THP_DISABLE, c_ulong, madvise, prctl};
+use nix::libc::{
+    MADV_DONTNEED, MADV_POPULATE_WRITE, PR_SET_THP_DISABLE, c_ulong, c_void, madvise, mincore,
+    prctl,
+};
 use nix::time::{ClockId, clock_gettime};
 
 use self::recent::Class;
@@ -34,6 +37,8 @@ pub(crate) use self::recent::keep_freed_blocks;
 use crate::tuning::TUNING;
 
 const PAGE_BYTES: usize = 4 << 10;
+/// The reserve is touched in pieces of one huge page.
+const PIECE_BYTES: usize = 2 << 20;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -246,13 +251,38 @@ fn touch_ahead(bytes: usize) {
         for probe in probes {
             let page = probe.map_addr(|address| address - address % PAGE_BYTES);
             // Populate in pieces, because the kernel blocks changes to the address space meanwhile.
-            for offset in (0..TUNING.heap.probe_bytes)
-                .step_by(2 << 20)
-                .take_while(|_| !IS_PAUSED.load(Relaxed))
-            {
-                madvise(page.wrapping_byte_add(offset), 2 << 20, MADV_POPULATE_WRITE);
+            let offsets = (0..TUNING.heap.probe_bytes).step_by(PIECE_BYTES);
+            let pieces = offsets.map(|offset| page.wrapping_byte_add(offset));
+            for piece in pieces.take_while(|_| !IS_PAUSED.load(Relaxed)) {
+                if !is_resident(piece) {
+                    madvise(piece, PIECE_BYTES, MADV_POPULATE_WRITE);
+                }
             }
         }
+    }
+}
+
+/// Most of the reserve is there from the last time. Without huge pages, populating it again takes far longer than asking.
+fn is_resident(piece: *mut c_void) -> bool {
+    let mut pages = [0; PIECE_BYTES / PAGE_BYTES];
+    // SAFETY: It writes one byte for each page, and no system has smaller ones. It reads none of the piece.
+    let is_known = unsafe { mincore(piece, PIECE_BYTES, pages.as_mut_ptr()) } == 0;
+    is_known && pages.iter().all(|page| page & 1 == 1)
+}
+
+#[test]
+fn a_piece_is_resident_only_while_all_its_pages_are() {
+    use nix::sys::mman::{MapFlags, ProtFlags, mmap_anonymous};
+    let (bytes, access) =
+        (PIECE_BYTES.try_into().unwrap(), ProtFlags::PROT_READ | ProtFlags::PROT_WRITE);
+    // SAFETY: The mapping is new, and only this test uses it.
+    unsafe {
+        let piece = mmap_anonymous(None, bytes, access, MapFlags::MAP_PRIVATE).unwrap().as_ptr();
+        piece.cast::<u8>().write_bytes(1, PIECE_BYTES);
+        assert!(is_resident(piece));
+        madvise(piece, PIECE_BYTES, nix::libc::MADV_NOHUGEPAGE);
+        madvise(piece.byte_add(PIECE_BYTES / 2), PAGE_BYTES, MADV_DONTNEED);
+        assert!(!is_resident(piece));
     }
 }
 
