@@ -15,6 +15,8 @@
 //! and sends it again if a [`Receipt`] shows that the leader lacks it. A new leader begins with nothing. It may
 //! then append a cut a second time, which readers ignore too.
 
+pub mod piece;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;

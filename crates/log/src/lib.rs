@@ -173,6 +173,12 @@ pub trait Log: Send + Sync {
     /// `Trimmed` or `Corrupt`. A reader that is not polled buffers a bounded amount.
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>>;
 
+    /// Like `read` of a shard, but a [piece](epochwright_assembly::piece) of an output may come with an empty body.
+    /// Under load those are four times the calls, which would wait behind them.
+    fn read_input(&self, shard: u16, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.read(Stream::Shard(shard), from)
+    }
+
     /// Like `read` of the control log, whose pace is [`Pace::First`].
     fn read_control(&self, from: Offset, _: Pace) -> BoxStream<'static, Result<Record, LogError>> {
         self.read(Stream::Control, from)

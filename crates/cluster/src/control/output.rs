@@ -6,15 +6,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use epochwright_assembly::piece;
 use epochwright_engine::{WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Cut;
 
-/// The first byte of a piece, where a record of calls has its format. A checksum of the rest follows.
-const PIECE_TAG: u8 = 0x80;
-const PIECE_HEADER_BYTES: usize = 1 + 8;
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// A shard, and an offset in it.
@@ -73,29 +71,17 @@ pub(crate) fn decompress(whole: &[u8], seal: Seal) -> Option<Vec<u8>> {
 
 /// Makes records of at most `record_bytes` from a compressed output.
 pub(crate) fn divide(whole: &[u8], record_bytes: usize) -> Vec<Bytes> {
-    let pieces = whole
-        .chunks(record_bytes - PIECE_HEADER_BYTES)
-        .map(|body| [&[PIECE_TAG], &xxh3_64(body).to_le_bytes()[..], body].concat().into());
-    pieces.collect()
+    whole.chunks(record_bytes - piece::HEADER_BYTES).map(piece::encode).collect()
 }
 
 /// The reverse of [`divide`] and [`compress`]. `None` if these are not its records.
 pub(crate) fn join(records: impl Iterator<Item: AsRef<[u8]>>, seal: Seal) -> Option<Vec<u8>> {
     let records = Vec::from_iter(records);
-    let bodies = records.iter().map(|it| piece_body(it.as_ref()));
+    let bodies = records.iter().map(|it| piece::body(it.as_ref()));
     let whole = bodies.collect::<Option<Vec<_>>>()?.concat();
     // An output can be a large part of a worker's memory.
     drop(records);
     decompress(&whole, seal)
-}
-
-/// `None` for a record of calls, and for a damaged record of either kind.
-pub(crate) fn piece_body(record: &[u8]) -> Option<&[u8]> {
-    let ([PIECE_TAG, checksum @ ..], body) = record.split_first_chunk::<PIECE_HEADER_BYTES>()?
-    else {
-        return None;
-    };
-    (*checksum == xxh3_64(body).to_le_bytes()).then_some(body)
 }
 
 impl Cut {

@@ -169,6 +169,10 @@ impl Log for Client {
         self.open_reader(stream, from, |from| Action::Read { from, pace: Pace::First })
     }
 
+    fn read_input(&self, shard: u16, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.open_reader(Stream::Shard(shard), from, |from| Action::ReadInput { from })
+    }
+
     fn read_control(
         &self,
         from: Offset,

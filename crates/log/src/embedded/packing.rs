@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
+use epochwright_assembly::piece;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::MAX_RECORD_BYTES;
@@ -13,9 +14,6 @@ use crate::tuning::TUNING;
 
 /// No record of an earlier release begins so.
 const MARK: &[u8] = b"\xffpacked\x01";
-
-/// The first byte of a piece of an output, which is compressed already.
-const OUTPUT_TAG: u8 = 0x80;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -26,7 +24,8 @@ thread_local! {
 /// What to store for `record`. A lone log is mostly on its clients' machine, where packing gains nothing.
 pub(super) fn pack(record: Bytes, is_replicated: bool) -> Bytes {
     let is_ambiguous = record.starts_with(MARK);
-    let may_shrink = record.len() >= TUNING.embedded.min_packed_bytes && record[0] != OUTPUT_TAG;
+    // A piece of an output is compressed already.
+    let may_shrink = record.len() >= TUNING.embedded.min_packed_bytes && record[0] != piece::TAG;
     if !(is_ambiguous || is_replicated && may_shrink) {
         return record;
     }
@@ -47,7 +46,7 @@ pub(super) fn unpack(stored: Bytes) -> Option<Bytes> {
 fn every_record_comes_back_and_only_those_that_gain_are_changed() {
     let text = Bytes::from("a seat in the stalls, ".repeat(100));
     let noise = Bytes::from_iter((0..4000).map(|_| rand::random::<u8>()));
-    let output = Bytes::from([&[OUTPUT_TAG], &text[..]].concat());
+    let output = Bytes::from([&[piece::TAG], &text[..]].concat());
     assert!(pack(text.clone(), true).len() < text.len() / 10);
     assert_eq!(pack(text.clone(), false), text);
     for same in [&noise, &output, &Bytes::new()] {

@@ -249,10 +249,11 @@ async fn act(
                 .take_appends(connection, |(part, read)| add_part(&*service, part, read))
                 .await
         }
-        Action::Read { from, .. } | Action::ReadWhole { from } => {
+        Action::Read { from, .. } | Action::ReadWhole { from } | Action::ReadInput { from } => {
             let manner = match (stream, action) {
                 (Stream::Control, Action::Read { pace, .. }) => (Form::Bare, pace),
                 (Stream::Control, _) => (Form::Whole, Pace::Second),
+                (Stream::Shard(_), Action::ReadInput { .. }) => (Form::Bare, Pace::First),
                 (Stream::Shard(_), _) => (Form::Whole, Pace::First),
             };
             let error = send_records(service, channel, from, manner, outgoing).await;

@@ -25,11 +25,12 @@ pub(super) enum Channel {
     Topic(String),
 }
 
-/// How a reader gets the records that have an [attachment](crate::attachment).
+/// How a reader gets the records that hold outputs: control records with an [attachment](crate::attachment), and
+/// [pieces](epochwright_assembly::piece) in shards.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Form {
     Whole,
-    /// Without it.
+    /// Without the attachment, or the piece's body.
     Bare,
 }
 

@@ -73,6 +73,8 @@ pub(super) enum Action {
     AppendToShards,
     /// Answered with `()` if the log can be used. So is each `()` that follows.
     Probe,
+    /// Like `Read`, but a shard's pieces of outputs come without their bodies.
+    ReadInput { from: Offset },
 }
 
 pub(super) type Bounds = Range<Offset>;

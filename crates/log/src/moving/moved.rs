@@ -134,6 +134,10 @@ impl Log for Moved {
         self.follow(stream, from, |from| self.log.read(stream, from))
     }
 
+    fn read_input(&self, shard: u16, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.follow(Stream::Shard(shard), from, |from| self.log.read_input(shard, from))
+    }
+
     fn read_control(
         &self,
         from: Offset,

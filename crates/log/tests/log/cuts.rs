@@ -3,13 +3,15 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochwright_assembly::piece;
 use epochwright_log::embedded::Server;
 use epochwright_log::{
-    CutName, Log, LogAddress, LogError, MAX_RECORD_BYTES, Offset, Pace, Part, Receipt, Stream,
-    connect,
+    CutName, Log, LogAddress, LogError, MAX_RECORD_BYTES, Offset, Pace, Part, Receipt, Record,
+    Stream, connect,
 };
-use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use tokio::time::timeout;
 
 use crate::bad_machine::eventually;
@@ -168,4 +170,31 @@ async fn a_new_leader_has_the_complete_cuts_and_asks_for_the_parts_of_others() {
         assert_eq!(send(2, number).await.unwrap().receipt, Receipt::Taken);
     }
     assert_is_cut(&*log, 1, 2).await;
+}
+
+#[tokio::test]
+async fn only_readers_of_input_get_pieces_without_their_bodies() {
+    let folder = tempfile::tempdir().unwrap();
+    let (server, replicas) =
+        (Server::start("127.0.0.1:0", folder.path(), 1).await.unwrap(), Replicas::start().await);
+    let (calls, full) = (Bytes::from("a call, ".repeat(500)), piece::encode(&noise(500_000)));
+    let damaged = full.slice(..1000);
+    let with = |piece: &Bytes| [&calls, piece, piece, &damaged, &calls, piece].map(Bytes::clone);
+    for log in [connect(&server.address()).await.unwrap(), replicas.client().await] {
+        // A busy machine may change the leader meanwhile, and leave any of these in the log.
+        let mut offsets = Vec::new();
+        for record in with(&full) {
+            offsets.push(loop {
+                if let Ok(offset) = log.append(Stream::Shard(0), record.clone()).await {
+                    break offset as usize;
+                }
+            });
+        }
+        let appended = async |records: BoxStream<'static, Result<Record, LogError>>| {
+            let all: Vec<_> = records.take(offsets[5] + 1).try_collect().await.unwrap();
+            Vec::from_iter(offsets.iter().map(|offset| all[*offset].bytes.clone()))
+        };
+        assert!(appended(log.read(Stream::Shard(0), 0)).await == with(&full));
+        assert!(appended(log.read_input(0, 0)).await == with(&piece::encode(&[])));
+    }
 }

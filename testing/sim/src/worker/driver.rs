@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwright_assembly::piece;
 use epochwright_cluster::worker::{Effect, Event, Identity, Observation, PeerFrame, Worker};
 use epochwright_cluster::{Activity, EngineState, ViewNumber};
 use epochwright_engine::Engine;
@@ -430,6 +431,7 @@ async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused:
         match read {
             Ok(records) => records.into_iter().for_each(|bytes| {
                 let read_at = world.scheduler.now();
+                let bytes = if piece::body(&bytes).is_some() { piece::encode(&[]) } else { bytes };
                 host.tell(Event::Input { view, shard, offset, bytes, read_at });
                 offset += 1;
             }),

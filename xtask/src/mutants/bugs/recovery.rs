@@ -28,7 +28,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a piece of an output is taken for input",
-        edits: &[("cluster/src/worker/epoch/shard.rs", "output::piece_body(&bytes).is_some()", "false")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "piece::body(&bytes).is_some()", "false")],
     },
     Mutant {
         bug: "damaged writes are redone",
