@@ -23,3 +23,17 @@ async fn a_flow_that_a_worker_sheds_is_kept_from_the_log_and_no_other_is() {
     eventually(is_throttled).await;
     eventually(async || client.metric("throttled_flows").await == 0).await;
 }
+
+#[tokio::test]
+async fn a_batch_whose_calls_are_all_throttled_is_refused_with_one_line() {
+    let (_cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    let hot = |calls| client.batch(String::from_iter((0..calls).map(|id| line(id, "hot"))));
+    // Only a batch that comes while an earlier one's loan is being paid back has no call that passes.
+    let is_refused_whole = async || {
+        let replies = futures::future::join_all([500; 8].map(hot)).await;
+        let mut whole = replies.iter().filter(|it| it.status != 200).peekable();
+        whole.peek().is_some() && whole.all(|it| it.summary() == "503 retry overloaded")
+    };
+    eventually(is_refused_whole).await;
+}
