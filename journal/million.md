@@ -84,7 +84,27 @@ The figure that bounds a machine is the second column's. A million a second need
 
 Two things were plain waste. The worker searched for every partition that it stores each time that it woke. And the heap's thread populated its whole reserve ten times a second, which is cheap only where the kernel has huge pages to give.
 
-RESULTS
+## What each change gains
+
+That machine ran release builds of f7712f0e and of all four changes, in three turns. `peak/compare.sh PROGRAM` has the loads, and each row measures what only its own change touches. Every check passed.
+
+| change | load | figure | before | after |
+|---|---|---|--:|--:|
+| empty pieces | 500,000 a second, three replicas, steps delayed by 40 ms | the leader to workers, MB/s | 51, 55, 58 | **14, 14, 14** |
+| | | the leader to all, MB/s | 127, 137, 143 | **100, 94, 95** |
+| one line for a batch | 700,000 a second on six workers | gateways to clients, MB/s | 648, 643, 621 | **66, 81, 81** |
+| | | clients to gateways, MB/s | 465, 461, 446 | 454, 399, 401 |
+| | | thousands of commits a second, in seconds 2 to 5 | 296, 277, 293 | 273, 308, 313 |
+| populating only what is missing | the sale at 250,000, without huge pages | the heap's thread, µs a call | 4.0, 4.3, 4.1 | **0.5, 0.5, 0.6** |
+| | with them | | 2.5, 0.2, 0.3 | 0.2, 0.2, 0.2 |
+| no search for unfed partitions | the same | the engine's thread, µs a call | 26.1, 26.2, 26.7 | 26.9, 26.1, 26.4 |
+| all | the same | the workers, µs a call | 34.2, 32.0, 32.6 | 32.8, 31.9, 32.3 |
+| | | p50, ms | 8.8, 9.3, 9.5 | 9.9, 9.8, 10.1 |
+
+- **The bytes fell as counted.** Loopback has no limit on them, so these runs answered no more calls. Only separate machines can show that.
+- **With huge pages, the workers' CPU time did not change.** The search for unfed partitions is gone, but its 3% does not show.
+- **The sale's p50 was 0.6 ms higher in all three turns,** and about 1 ms lower without huge pages. The new build always ran second. We have no explanation, and it needs more turns.
+- **The heap's thread misled us.** With huge pages it is dear only in a machine's first turn, probably while its host first provides the memory. The profile above was such a turn, so its workers' figures are 3 to 4 µs too high.
 
 ## What did not help
 
@@ -109,7 +129,11 @@ Two more looked large, and are not at this rate:
 
 ## What has been tested
 
-TESTED
+- The unit tests of `gateway` and `cluster`, the workers' transcripts, the gateway's HTTP tests, the log's tests of cuts, conformance and moves, and the simulator's seeds with pieces. Its readers of input now get empty pieces too.
+- New tests cover whole batches at the same rate, the bound on a batch's loan, the one line over HTTP, pieces from a lone log and from replicas, damaged pieces, and missing pages of the reserve.
+- **Not run:** the simulator's other seeds, planted bugs, the log's fault tests, and every test with a real cluster, among them those of overload, of stored data and of the Python and TypeScript clients. No real recovery has read pieces since.
+
+The log has one new request. It is recorded under protocol 10, which must be raised if a release has that.
 
 ## What remains, in order
 
@@ -118,6 +142,6 @@ TESTED
 3. **Cuts to spokes,** 11 to 18% of the leader's bytes at 250,000 a second. A slow reader could report its worker's offset every 50 ms, and get only a cut that it has not reported after 100 ms, or any other record at once.
    That doubles these readers' packets, which [cost more than bytes](messages.md), so it needs a switch on separate machines.
 4. **Retries.** The Rust and TypeScript clients first pause for 10 ms even after `overloaded`, and TypeScript's mixes retries with new calls. A batch with one line of another flow still gets a line for each refusal.
-5. **New memory.** With huge pages, the heap's thread is a fifth of the workers' time at the peak. We have not found out how much of that growth lasts, and how much is feeds and buffers that fill in the first seconds.
+5. **The engine's steps** take about 12 µs a call in a busy worker, and 5 to 6 in `engine-bench time`. That gap is larger than any function's share. Cache misses and shared cores are the suspects.
 6. **Standbys** apply 20 ms of writes for each partition at a time, and wait for memory. In a team each write is applied twice more.
 7. **Summaries** are encoded for each frame, and cuts are decoded by every spoke.
