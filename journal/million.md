@@ -129,9 +129,9 @@ Two more looked large, and are not at this rate:
 
 ## What has been tested
 
-- The unit tests of `gateway` and `cluster`, the workers' transcripts, the gateway's HTTP tests, the log's tests of cuts, conformance and moves, and the simulator's seeds with pieces. Its readers of input now get empty pieces too.
-- New tests cover whole batches at the same rate, the bound on a batch's loan, the one line over HTTP, pieces from a lone log and from replicas, damaged pieces, and missing pages of the reserve.
-- **Not run:** the simulator's other seeds, planted bugs, the log's fault tests, and every test with a real cluster, among them those of overload, of stored data and of the Python and TypeScript clients. No real recovery has read pieces since.
+- The unit tests of `gateway` and `cluster`, the workers' transcripts, the gateway's HTTP tests, the log's tests of cuts, conformance and moves, and the simulator's 40 quick tests, with its seeds of pieces. Its readers of input now get empty pieces too.
+- New tests cover whole batches at the same rate, the bound on a batch's loan, the one line over HTTP, pieces from a lone log and from replicas, damaged pieces, and missing pages of the reserve. We saw those of the one line and of the log's readers fail without their changes.
+- **Not run:** the simulator's slow tests, planted bugs, the log's fault tests, and every test with a real cluster, among them those of overload, of stored data and of the Python and TypeScript clients. No real recovery has read pieces since.
 
 The log has one new request. It is recorded under protocol 10, which must be raised if a release has that.
 

@@ -182,7 +182,7 @@ impl Replicas {
             since.is_some_and(|at| cx.now.elapsed - at >= TUNING.detection.overdue)
         };
         let mut kept = cx.keeper.partitions().iter().filter_map(|id| self.all.get(id));
-        // The worker asks whenever it wakes, and a search for each partition would be 3% of its work.
+        // The worker asks whenever it wakes, so the usual answer must need no search.
         is_long(self.sweep.unfed_since)
             && kept.any(|it| it.reach < cx.history.last_epoch() && is_long(it.unfed_since))
     }
