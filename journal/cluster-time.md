@@ -45,6 +45,10 @@ tell which of its clocks is at fault, so it says nothing. That closes the case o
 **What is carried is never a minority's clock.** Clocks within a second of the carried time give the epoch its time, since they are more exact. But if they were carried on too,
 one fast clock could drag the time along by a second in each epoch.
 
+**A coordinator takes a carried time only if it has none.** Coordinators keep the latest time that they hear, and workers ask them in turn. While no majority of clocks checked that circle, [one fast machine drove it](handovers-check.md#bugs).
+The first fix told coordinators nothing while only a few owners voted, and left the case of absent machines. Telling them nothing there too would leave a restarted coordinator without the time. So each heartbeat says whether most clocks showed its time.
+`nor_does_it_while_most_machines_are_away` failed before. A coordinator whose two clocks jump alike is now corrected only once most machines vote again. Until then it is outvoted, or the time stands still. We did not repeat the run on real processes.
+
 **A confirmation names the time that it confirms,** and counts for 30 s by those clocks, [unless they are set meanwhile](bugs/W134.md). A bare flag in the control log could land late, or be read again after a later stop, and
 then vouch for a clock that nobody had seen. The command also refuses if its own machine's clock differs from the workers' by a minute.
 

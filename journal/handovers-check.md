@@ -46,7 +46,7 @@ Seed 3 ran at a load of over 400, and led to the fourth bug. No purge ended in t
 **The wrong time is older than handovers.** Our control failed too, and so does b852ea0f: of six machines two are frozen and evicted, and one of the rest runs fast. The time was then 18 s ahead after three such spells of 5 s.
 Handovers make a carried time the usual case.
 
-The first two are fixed. On 082d9b5d the damage was mended within 5 s and survived a restart, and the time of nine machines stayed right. That of six machines was still 19 s ahead.
+The first two are fixed. On 082d9b5d the damage was mended within 5 s and survived a restart, and the time of nine machines stayed right. That of six machines was still 19 s ahead, which [a later rule](cluster-time.md#decisions-within-it) ends.
 No recorded run has those fixes, and nothing here has run on b3c51fca, which gives no share to a member without the store.
 
 ## Suspicions that did not hold

@@ -163,7 +163,7 @@ pub struct Heartbeat {
     /// Reports on the members that this worker probes.
     pub peers: Vec<ProbeReport>,
     /// The cluster's time, if that is [news](crate::time::CarriedTime::news).
-    pub time: Option<u64>,
+    pub time: Option<crate::time::TimeNews>,
 }
 
 impl Heartbeat {

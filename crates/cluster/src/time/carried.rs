@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::Now;
 
 /// Two clocks agree if they differ by no more than this, and a message about the time is fresh if
@@ -13,34 +15,55 @@ use super::{TOLERANCE, agreed, is_close, micros};
 
 /// A time that was known, with this process's clocks at that moment.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct CarriedTime(Option<(u64, Now)>);
+pub struct CarriedTime {
+    known: Option<(u64, Now)>,
+    /// Most machines' clocks showed it then, or an operator vouched for them.
+    pub(crate) is_shown: bool,
+}
+
+/// What a worker tells the coordinators of the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeNews {
+    pub(super) time: u64,
+    pub(super) is_shown: bool,
+}
 
 impl CarriedTime {
     /// Takes a time that was known a moment ago. It is behind by as long as it took to come here, so a
     /// carried time that is only a little later is the better one.
     pub(crate) fn learn(&mut self, time: u64, now: Now) {
         let own = self.read(now).filter(|own| *own > time && is_close(*own, time));
-        self.0 = Some((own.unwrap_or(time), now));
+        self.known = Some((own.unwrap_or(time), now));
     }
 
     /// The time now, by the monotonic clock. There is none if the wall clock has moved by another
     /// amount, since either may be at fault: a monotonic clock stops while its machine is suspended.
     pub fn read(&self, now: Now) -> Option<u64> {
-        let (time, then) = self.0?;
+        let (time, then) = self.known?;
         let after = |start: u64| (start + micros(now.elapsed)).saturating_sub(micros(then.elapsed));
         is_close(after(then.unix_micros), now.unix_micros).then(|| after(time))
     }
 
     /// What a worker tells the coordinators. Only a time that an epoch has just shown is passed on, so
     /// a worker whose clocks have jumped since its last epoch misleads nobody.
-    pub fn news(&self, now: Now) -> Option<u64> {
-        self.read_within(MAX_SKEW, now)
+    pub fn news(&self, now: Now) -> Option<TimeNews> {
+        self.read_within(MAX_SKEW, now).map(|time| TimeNews { time, is_shown: self.is_shown })
     }
 
     /// A coordinator takes the news in a heartbeat, and returns the time for its answer. `answers` are
     /// those on the same connection.
-    pub fn answer(&mut self, news: Option<u64>, answers: &mut LastSends, now: Now) -> Option<u64> {
-        if let Some(time) = news.filter(|_| answers.is_reply_fresh(now)) {
+    ///
+    /// It takes a time that was only carried just if it has none. Otherwise the time would go round between workers
+    /// and coordinators, and one fast clock could add to it in every turn.
+    pub fn answer(
+        &mut self,
+        news: Option<TimeNews>,
+        answers: &mut LastSends,
+        now: Now,
+    ) -> Option<u64> {
+        if let Some(TimeNews { time, is_shown }) = news.filter(|_| answers.is_reply_fresh(now))
+            && (is_shown || self.read(now).is_none())
+        {
             self.learn(time, now);
         }
         answers.note(now);
@@ -51,7 +74,7 @@ impl CarriedTime {
     /// coordinator said before a restart, since it may be the last process to know.
     pub fn take_answer(&mut self, time: Option<u64>, asked: Now, now: Now) {
         if let Some(time) = time.filter(|_| is_recent(Some(asked), now)) {
-            self.0 = Some((time, now));
+            self.known = Some((time, now));
         }
     }
 
@@ -67,7 +90,7 @@ impl CarriedTime {
     }
 
     fn read_within(&self, max_age: Duration, now: Now) -> Option<u64> {
-        let (_, then) = self.0?;
+        let (_, then) = self.known?;
         self.read(now).filter(|_| now.elapsed.saturating_sub(then.elapsed) <= max_age)
     }
 }

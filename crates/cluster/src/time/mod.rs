@@ -27,7 +27,7 @@ use epochwright_engine::WorkerIndex;
 use serde::{Deserialize, Serialize};
 
 use self::carried::MAX_SKEW;
-pub use self::carried::{CarriedTime, LastSends};
+pub use self::carried::{CarriedTime, LastSends, TimeNews};
 pub use self::now::Now;
 pub(crate) use self::now::SteadyRun;
 pub use self::record::{Date, Standstill, TimeConfirmation, TimeRecord};
@@ -66,9 +66,8 @@ pub(crate) struct Verdict {
     /// The time that the workers should carry on. A minority's clocks have no part in it, or they could
     /// drag the time along, a little in each epoch.
     pub(crate) proven: Option<u64>,
-    /// Whether the coordinators may take that time. They keep the latest that they hear, and the owners ask them in
-    /// turn. So while no vote of all clocks checks it, one fast clock could drive that circle.
-    pub(crate) is_news: bool,
+    /// Whether most machines' clocks, or confirmed ones, have had their say.
+    pub(crate) is_shown: bool,
     pub(crate) record: TimeRecord,
 }
 
@@ -118,8 +117,7 @@ pub(crate) fn decide(previous: Previous, members: &[Member], readings: &[Reading
     if fewer_since.is_some_and(|since| last >= since + micros(MACHINE_MEMORY)) {
         (record.machines, record.fewer_since) = (present, None);
     }
-    let is_news = shown.is_some() || readings.len() >= members.len();
-    Verdict { time, proven, is_news, record }
+    Verdict { time, proven, is_shown: shown.is_some(), record }
 }
 
 /// The median of these times, if more than half of all `voters` are close to it.

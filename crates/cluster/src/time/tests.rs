@@ -220,7 +220,8 @@ fn a_coordinators_wall_clock_counts_for_nothing() {
         let (mut coordinator, mut answers) = (CarriedTime::default(), LastSends::default());
         let mut answer = |after, has_news: bool| {
             cluster.pass(after);
-            let news = has_news.then_some(cluster.true_time as u64);
+            let news =
+                has_news.then_some(TimeNews { time: cluster.true_time as u64, is_shown: true });
             let time = coordinator.answer(news, &mut answers, cluster.now(error));
             time.map(|time| time as i64 - cluster.true_time)
         };
@@ -228,6 +229,16 @@ fn a_coordinators_wall_clock_counts_for_nothing() {
         assert_eq!(answer(0, true), Some(0));
         assert_eq!(answer(DAY, false), Some(0));
     }
+}
+
+#[test]
+fn a_coordinator_takes_a_time_that_was_only_carried_just_if_it_has_none() {
+    let (mut coordinator, mut answers) = (CarriedTime::default(), LastSends::default());
+    let now = Now::default();
+    (0..2).for_each(|_| answers.note(now));
+    let mut hear =
+        |time, is_shown| coordinator.answer(Some(TimeNews { time, is_shown }), &mut answers, now);
+    assert_eq!([hear(5, false), hear(6, false), hear(7, true)], [5, 5, 7].map(Some));
 }
 
 #[test]
@@ -239,7 +250,10 @@ fn a_time_that_was_long_on_its_way_is_not_carried() {
     cluster.pass(5 * SECOND);
     let now = cluster.now(0);
     for _heartbeat in 0..2 {
-        assert_eq!(process.answer(time, &mut answers, now), None);
+        assert_eq!(
+            process.answer(time.map(|time| TimeNews { time, is_shown: true }), &mut answers, now),
+            None
+        );
     }
     process.take_answer(time, then, now);
     assert_eq!(process.read(now), None);

@@ -11,8 +11,6 @@ use crate::worker::Now;
 pub(crate) struct Clock {
     pub(crate) steady: SteadyRun,
     carried: CarriedTime,
-    /// Whether the coordinators may take what it carries.
-    is_news: bool,
     pub(crate) coordinators: Arc<[CarriedTime]>,
     /// The cause of a standstill that it has logged.
     logged: Option<&'static str>,
@@ -26,7 +24,7 @@ impl Clock {
     }
 
     pub(crate) fn news(&self) -> CarriedTime {
-        if self.is_news { self.carried } else { CarriedTime::default() }
+        self.carried
     }
 
     /// Whether its wall clock does not bear out the time that it and the coordinators carry.
@@ -38,7 +36,7 @@ impl Clock {
     pub(crate) fn follow(&mut self, verdict: Verdict, last: u64, is_fresh: bool, now: Now) {
         if let Some(time) = verdict.proven.filter(|_| is_fresh) {
             self.carried.learn(time, now);
-            self.is_news = verdict.is_news;
+            self.carried.is_shown = verdict.is_shown;
         }
         let cause = verdict.record.standstill.map(Standstill::code);
         if std::mem::replace(&mut self.logged, cause) != cause {
@@ -60,9 +58,9 @@ mod tests {
 
     const START: u64 = 1_800_000_000_000_000;
 
-    /// Nine machines run for a second, and then three of them for a minute. From then on, both of the first one's
-    /// clocks run at this speed. Returns the time's greatest error, in microseconds.
-    fn worst_error(coordinators: usize, percent: u64) -> u64 {
+    /// Nine machines run for a second. Then so many are members for a minute, and three of them owners. From then on, both
+    /// of the first one's clocks run at this speed. Returns the time's greatest error, in microseconds.
+    fn worst_error(staying: usize, coordinators: usize, percent: u64) -> u64 {
         let member = |n| Member { address: format!("{n}:1"), ..Member::default() };
         let members = Vec::from_iter((0..9).map(member));
         let mut clocks: [Clock; 9] = Default::default();
@@ -89,7 +87,7 @@ mod tests {
             }
             let owners = 0..if since == 0 { 9 } else { 3 };
             let readings = Vec::from_iter(owners.clone().map(|n| clocks[n].read(n as u16, now(n))));
-            let verdict = decide(previous, &members, &readings);
+            let verdict = decide(previous, &members[..owners.end.max(staying)], &readings);
             owners.for_each(|n| clocks[n].follow(verdict, previous.time, true, now(n)));
             previous.time = previous.time.max(verdict.time.expect("the time moves"));
             previous.record = verdict.record;
@@ -133,15 +131,22 @@ mod tests {
         assert_eq!(error_after_confirmation(110, &creeping), None);
     }
 
-    #[test]
-    fn one_owner_whose_clocks_run_fast_or_slow_does_not_drag_the_time_along() {
+    fn assert_no_drag(staying: usize) {
         for coordinators in 0..=3 {
             for percent in [50, 110, 200] {
-                assert!(
-                    worst_error(coordinators, percent) <= 1_000_000,
-                    "{coordinators} {percent}"
-                );
+                let error = worst_error(staying, coordinators, percent);
+                assert!(error <= 1_000_000, "{error} with {coordinators} at {percent}%");
             }
         }
+    }
+
+    #[test]
+    fn one_owner_whose_clocks_run_fast_or_slow_does_not_drag_the_time_along() {
+        assert_no_drag(9);
+    }
+
+    #[test]
+    fn nor_does_it_while_most_machines_are_away() {
+        assert_no_drag(3);
     }
 }
