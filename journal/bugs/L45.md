@@ -30,16 +30,21 @@ Without the fix its event was lost, and with it the event appeared. That is one 
 
 **Cost.** With the option, and after two crashes in a row with no checkpoint between them, of which the first was under an earlier release, the last epochs' events can appear once more.
 
-**Still open** if the option is taken away between the second crash and the next checkpoint, and the replay then agrees. Nothing in the log shows that a view's replay differed, so a whole fix needs a new field in its cuts.
-`nor_does_it_if_the_option_has_been_taken_away` is expected to fail.
+That left a loss if the option was taken away between the second crash and the next checkpoint, and the replay then agreed. Nothing in the log showed that a view's replay had differed.
 
-We compared the control log after such a second crash with the one after a replay that had agreed. In the test's cluster they were equal, byte for byte. So without the option, a recovery must treat both alike:
+We compared the control log after such a second crash with the one after a replay that had agreed. In the test's cluster they were equal, byte for byte. So without the option, a recovery had to treat both alike:
 
 | it can | result |
 |---|---|
 | believe the blank cuts | That is the loss. |
 | doubt them | That is the rule above, which failed three seeds. |
 | refuse, and ask for the option | We built this. It stopped the loss, but also the cluster whose replay had agreed. So after a crash under an earlier release, a plain failover before the first checkpoint would stop the workers, until an operator gave up final replies. We left it out. |
+
+**Fix.** A view whose replay differed says so in each cut until its checkpoint, and nobody drops events on such a cut's word. An older reader skips the field. The rule above stays for the cuts of earlier releases, which have no mark.
+
+**Test.** `nor_does_it_if_the_option_has_been_taken_away` was expected to fail before.
+
+**Limits.** If the replay that differed ran under an earlier release, keep the option until the next checkpoint.
 
 ## Standbys
 

@@ -53,7 +53,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L41](L41.md) | A change to what was passed through `self` was lost | fixed |
 | [L44](L44.md) | `--keep-for` removed fresh backups when a standstill ended | fixed |
 | [L43](L43.md) | A change to an `attrs` record that was passed through `self` was lost | fixed |
-| [L45](L45.md) | An accepted replay lost its events | partly fixed |
+| [L45](L45.md) | An accepted replay lost its events | fixed |
 | [L46](L46.md) | A worker of the old cluster deleted a restored cluster's objects | fixed |
 | [L47](L47.md) | One lost object locks an entity that has long indexed values | partly fixed |
 | [L48](L48.md) | `backup --keep` deleted the kept backups' files if a listing was empty | fixed |

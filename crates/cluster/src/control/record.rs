@@ -58,6 +58,10 @@ pub struct Cut {
     pub quiesced: bool,
     #[serde(rename = "_13", skip_serializing_if = "is_default")]
     pub events: EventProgress,
+    /// Its view has accepted a replay that differed, and no checkpoint has that state yet. So `events` speaks of
+    /// events that a later recovery may not find, and says nothing of those that it does.
+    #[serde(skip_serializing_if = "is_default")]
+    pub differs_from_log: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub topic_changes: Vec<TopicChange>,
     /// An earlier epoch that every partition has now persisted.

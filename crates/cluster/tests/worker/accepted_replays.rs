@@ -39,9 +39,7 @@ fn a_second_crash_loses_no_event_whichever_result_the_next_replay_gives() {
     recover_from_a_second_crash("stride=3 accept-through=1000", 3);
 }
 
-/// A known issue: see `journal/bugs/L45.md`.
 #[test]
-#[should_panic(expected = "it is lost")]
 fn nor_does_it_if_the_option_has_been_taken_away() {
     recover_from_a_second_crash("", 1);
 }

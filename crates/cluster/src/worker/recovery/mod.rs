@@ -40,7 +40,7 @@ pub(super) struct Recovery {
     /// A replay has differed from the first run. Later writes came from another state, and are not redone.
     has_diverged: bool,
     /// An earlier view may have accepted such a replay, and crashed before its checkpoint. Its cuts are then
-    /// blank, and speak of other events than those that this recovery finds.
+    /// blank, and speak of other events than those that this recovery finds. Earlier releases did not mark them.
     doubts_blank_cuts: bool,
     /// The transactions that the last replayed epoch left to the next.
     deferred: u64,
@@ -270,7 +270,7 @@ impl Recovery {
         }
         self.deferred = report.deferred;
         // The cuts speak only of the first run's events.
-        if !self.has_diverged {
+        if !self.has_diverged && !accepted.cut().differs_from_log {
             cx.engine.remove_published(epoch, &accepted.cut().events.unpublished);
         }
         cx.engine.set_savepoint(epoch, epoch);

@@ -205,7 +205,7 @@ impl Replica {
             standby.redo(&Vec::from_iter(parts.iter().map(|part| &part[..])));
         }
         for cut in history.cuts(first..=last.epoch) {
-            if !doubts_blank_cuts || cut.binds_version() {
+            if !cut.differs_from_log && (!doubts_blank_cuts || cut.binds_version()) {
                 standby.close_epoch(cut.epoch, &cut.events.unpublished);
             }
             match &cut.checkpoint {

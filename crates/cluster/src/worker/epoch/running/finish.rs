@@ -71,6 +71,7 @@ impl Running {
                 checkpoint,
                 self.quiesced,
                 may_have_written,
+                self.admission.differs_from_log,
             );
             let span = completed.map(|_| self.schedule.span(now));
             // The owners may hold the only copy of a large value or a reply, and must save it first.
