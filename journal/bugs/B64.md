@@ -6,11 +6,9 @@
 
 **Cause.** A note is computed only after a call's fetch has failed. Those commands and the scrub still count it as a lost value.
 
-**Fix.** None was built. The owner should compute the lost notes of a partition when its scrub meets the loss, and save them again.
+**Fix.** New notes are [in a map](L47.md#notes-in-a-map), which has a mirror. For those of earlier releases none was built. The owner should compute the lost notes of a partition when its scrub meets the loss, and save them again.
 The check could simply pass over notes, but that is not safe. An upgrade that drops or changes an index leaves a lost note that [can no longer be computed](L47.md), so the entity would be locked for good.
 
-**Test.** `an_upgrades_check_needs_no_lost_index_note` is expected to fail.
+**Test.** `an_upgrades_check_needs_no_lost_index_note` was expected to fail before.
 
-**Cost.** None, since nothing has changed.
-
-**Still open.** Put the object back, or call a writing function on every entity of the type. In one run, `upgrade` and `purge` passed after that.
+**Still open** for the notes of earlier releases. Put the object back, or call a writing function on every entity of the type. In one run, `upgrade` and `purge` passed after that.

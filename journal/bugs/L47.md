@@ -19,5 +19,15 @@
 
 **Cost.** The note is stored again only when an indexed field changes. Until then it is computed after each failed fetch, and backups report it as lost.
 
-**Still open.** A note cannot be computed if an indexed field is itself a large value that is lost or not in memory, or needs a conversion. The same holds if it has an entry of a dropped or changed index, and may hold with over six indexes.
-Only putting the object back, or restoring a backup, then ends it. `an_entity_whose_indexed_value_is_lost_can_be_deleted` is expected to fail.
+A note cannot be computed if an indexed field is itself a large value that is lost or not in memory, or needs a conversion. The same holds if it has an entry of a dropped or changed index, and may hold with over six indexes.
+
+## Notes in a map
+
+**Fix.** We then built the second option: what the runtime notes for itself is no large value. A note of over 255 bytes is the only entry of a sorted map, which mirrors have, and its field says so in one byte (`note_form.rs`).
+So a short note costs what it did, and earlier notes are read as before. Only a note of over 1 MiB, with copies of converted values, is still a large value.
+
+**Test.** `an_entity_whose_indexed_value_is_lost_can_be_deleted` and [B64](B64.md)'s test were expected to fail before. The first test above now passes without computing a note, so no test runs that on real processes any more.
+
+**Cost.** A long note stays in memory, as its index entries do, and is stored twice.
+
+**Still open** for the long notes of earlier releases, until an indexed field of their entity changes. Only putting the object back, or restoring a backup, then ends it.

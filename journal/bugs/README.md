@@ -379,7 +379,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B54](B54.md) | A correct cache made every call abort | fixed |
 | [B55](B55.md) | A backup failed on a store whose writes wait in one queue | fixed |
 | [B56](B56.md) | A purge that was paused failed, and called an object lost | fixed |
-| [B64](B64.md) | A lost index note still stops upgrades, backups and purges | open |
+| [B64](B64.md) | A lost index note still stops upgrades, backups and purges | partly fixed |
 | [B190](B190.md) | No user could watch at a gateway with credentials | fixed |
 
 ## Shortfalls that the documents admitted

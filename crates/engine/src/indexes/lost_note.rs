@@ -1,4 +1,4 @@
-//! Computes an entity's note again, if it is a large value that the store has lost.
+//! Computes an entity's note again, if an earlier release kept it as a large value and the store has lost that.
 //!
 //! Every change of the entity reads its note, so nothing else could end that loss. The state has the note's hash,
 //! and only a guess that matches it is used. So no result depends on whether a note was read or computed.

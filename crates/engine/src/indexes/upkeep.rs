@@ -14,8 +14,7 @@ use super::conversions::Conversion;
 use super::definition::{Index, IndexId};
 use super::functions::{Builtin, Indexes};
 use super::shard::{Change, Edit};
-use super::{ValueKind, values};
-use crate::model::index::NOTED;
+use super::{ValueKind, note_form, values};
 use crate::{
     Application, Caller, Entries, FieldId, IntegerField, Invocation, Json, Level, Scope, Span,
     Stop, Stored,
@@ -53,7 +52,7 @@ pub(super) fn noted_conversions(note: &[u8]) -> Vec<Conversion> {
 
 /// An entity's note without what it has for indexes that are gone. No walk has removed that if the entity's
 /// type was dropped together with them.
-pub(crate) fn without_dropped(note: &[u8], application: &dyn Application) -> Vec<u8> {
+pub(super) fn without_dropped(note: &[u8], application: &dyn Application) -> Vec<u8> {
     let mut noted: Noted = postcard::from_bytes(note).expect("`store` wrote it");
     noted.entries.retain(|it| super::is_declared(application, it.index.0));
     noted.conversions.retain(|it| super::is_declared(application, it.index.0));
@@ -144,8 +143,7 @@ impl<'a> Upkeep<'a> {
         if !exists {
             noted.conversions.clear();
         }
-        self.store(&stored, &noted);
-        Ok(())
+        self.store(&stored, &noted)
     }
 
     /// For a build, which has emptied the index: inserts the entity's entry, or forgets it if the index is dropped.
@@ -165,24 +163,21 @@ impl<'a> Upkeep<'a> {
             self.send(if index.is_unique { Edit::Adopt } else { Edit::Insert }, &new)?;
         }
         noted.has_field &= !self.of.indexes.is_empty();
-        self.store(&stored, &noted);
-        Ok(())
+        self.store(&stored, &noted)
     }
 
     fn noted(&mut self) -> Result<Noted, Stop> {
-        let stored = self.scope.read(NOTED)?.map(bytes);
-        Ok(stored
-            .map_or_else(Noted::default, |it| postcard::from_bytes(it).expect("`store` wrote it")))
+        let decode = |note: &[u8]| postcard::from_bytes(note).expect("`store` wrote it");
+        note_form::read(self.scope, decode).map(Option::unwrap_or_default)
     }
 
-    fn store(&mut self, stored: &Noted, noted: &Noted) {
-        if noted != stored && *noted == Noted::default() {
-            // Only a write counts as a change of the entity.
-            self.scope.write(NOTED, &[]);
-            self.scope.erase(NOTED);
-        } else if noted != stored {
-            self.scope.write(NOTED, &postcard::to_stdvec(noted).expect("a vector takes any write"));
+    fn store(&mut self, stored: &Noted, noted: &Noted) -> Result<(), Stop> {
+        if noted == stored {
+            return Ok(());
         }
+        let encoded = (*noted != Noted::default())
+            .then(|| postcard::to_stdvec(noted).expect("a vector takes any write"));
+        note_form::write(self.scope, &encoded.unwrap_or_default())
     }
 
     /// It looks at the declared fields first, because asking the scope makes a run depend on the whole entity.

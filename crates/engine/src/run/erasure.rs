@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::indexes::without_dropped;
+use crate::indexes::forget_dropped;
 use crate::model::action::AWAITED;
 use crate::model::application::live_types;
 use crate::model::index::NOTED;
@@ -154,12 +154,7 @@ impl Erasure {
         }
         let mut new = old.clone();
         new.remove(id);
-        let note = match new.get(NOTED) {
-            Value::Small(note) => Some(without_dropped(note, application)),
-            Value::Large(note) => Some(without_dropped(&note, application)),
-            Value::Unwritten | Value::Elsewhere => None,
-        };
-        note.inspect(|note| new.set(NOTED, note));
+        forget_dropped(&mut new, application);
         if place.later.is_some() {
             return to.write(&key, &old, &new);
         }

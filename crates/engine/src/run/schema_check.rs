@@ -229,6 +229,9 @@ impl SchemaCheck {
             if id == TIMERS {
                 return self.check_timer(stored, value);
             }
+            if let Some(indexes) = self.indexes.as_ref().filter(|_| id == NOTED) {
+                return indexes.check(&*self.application, value);
+            }
             let Some(map) = stored.fields.get(&id) else { return Ok(()) };
             let Some(reader) = map.reader.as_ref()? else { return Ok(()) };
             self.application.check_entry(reader, id, entry, value)?;

@@ -78,7 +78,7 @@ fn waits_for_a_lost_value(rig: &Rig, call: Value) -> bool {
     })
 }
 
-/// The field is small, but the entity's note of its index entry is a large value.
+/// The field is small, but the entity's note of its index entry is too long for a row.
 #[test]
 fn an_entity_whose_index_note_is_lost_can_be_exported_changed_and_deleted() {
     let rig = lose_objects(250);
@@ -95,17 +95,20 @@ fn an_entity_whose_index_note_is_lost_can_be_exported_changed_and_deleted() {
     assert_eq!(claims, ["aborted", "committed", "committed"]);
 }
 
-/// A known issue: see journal/bugs/L47.md.
 #[test]
-#[should_panic(expected = "it cannot be deleted")]
 fn an_entity_whose_indexed_value_is_lost_can_be_deleted() {
     let delete = line("delete", "a", "leave", json!({}));
-    assert!(!waits_for_a_lost_value(&lose_objects(300), delete), "it cannot be deleted");
+    let rig = lose_objects(300);
+    assert!(!waits_for_a_lost_value(&rig, delete), "it cannot be deleted");
+    let claim = |key: &str| {
+        let address = json!({"email": key.repeat(300), "friend": "bo"});
+        line(&format!("claim {key}"), &format!("new {key}"), "join", address)
+    };
+    let replies = rig.client.insist(&["a", "b"].map(claim));
+    assert_eq!([&replies[0]["outcome"], &replies[1]["outcome"]], ["committed", "aborted"]);
 }
 
-/// A known issue: see journal/bugs/B64.md.
 #[test]
-#[should_panic(expected = "is missing")]
 fn an_upgrades_check_needs_no_lost_index_note() {
     run(&lose_objects(250), &["upgrade", "--check"]);
 }
