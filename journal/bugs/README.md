@@ -317,7 +317,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B59](B59.md) | One lost object made a backup read 2,000 times its size | fixed |
 | [H103](H103.md) | The scrub could fill a store with mirrors | fixed |
 | [H107](H107.md) | `upgrade` waits without end if a large value is lost | fixed |
-| [H108](H108.md) | One lost object stops every later import under a name | open |
+| [H108](H108.md) | One lost object stops every later import under a name | partly fixed |
 | [H109](H109.md) | A replica that crashed while it truncated its journal waited for both others | fixed |
 | [H110](H110.md) | `purge` never ended if its listing took 8 s | fixed |
 | [H111](H111.md) | A full disk kept the segments that it had already emptied | partly fixed |

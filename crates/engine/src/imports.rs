@@ -2,10 +2,13 @@
 //!
 //! Each entity is a *page* of text that is written once. So two runs that write the same page cannot both
 //! succeed, and the notes are saved and restored together with the rows' effects.
+//!
+//! The text is the only entry of a map, since a large value has no mirror in the store. Earlier releases kept it in a field.
 
 use serde::Deserialize;
 
 use crate::actions::layer::{json, read};
+use crate::actions::store::entry;
 use crate::{FieldId, Json, Scope, Stop, Stored};
 
 pub const TYPE: &str = "$imports";
@@ -31,17 +34,19 @@ pub(crate) fn check(arguments: &[u8]) -> Result<(), String> {
 
 /// `function` is an index into [`FUNCTIONS`].
 pub(crate) fn run(function: usize, arguments: &[u8], scope: &mut dyn Scope) -> Result<Json, Stop> {
-    let stored =
-        scope.read(TEXT)?.map(|(Stored::Small(bytes) | Stored::Large { bytes, .. })| bytes);
+    let stored = match scope.read(TEXT)? {
+        Some(Stored::Small(bytes) | Stored::Large { bytes, .. }) => Some(bytes.to_vec()),
+        None => entry(scope, TEXT, [])?,
+    };
     if FUNCTIONS[function] == READ {
-        return Ok(json(&String::from_utf8_lossy(stored.unwrap_or_default())));
+        return Ok(json(&String::from_utf8_lossy(&stored.unwrap_or_default())));
     }
     let Arguments { text } = read(arguments)?;
     if let Some(stored) = stored {
         return Ok(json(&(stored == text.as_bytes())));
     }
     if !text.is_empty() {
-        scope.write(TEXT, text.as_bytes());
+        scope.put_entry(TEXT, &[], Some(text.as_bytes()))?;
     }
     Ok(json(&true))
 }

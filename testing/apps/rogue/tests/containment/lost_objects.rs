@@ -113,9 +113,7 @@ fn an_upgrades_check_needs_no_lost_index_note() {
     run(&lose_objects(250), &["upgrade", "--check"]);
 }
 
-/// A known issue: see journal/bugs/H108.md.
 #[test]
-#[should_panic(expected = "the notes cannot be read")]
 fn an_imports_notes_outlive_a_lost_object() {
     let page = |function, args| {
         let mut call = line(function, "march:0", function, args);
@@ -127,4 +125,5 @@ fn an_imports_notes_outlive_a_lost_object() {
     assert_eq!(written[0]["result"], true);
     let rig = restart_with_only_mirrors(rig);
     assert!(!waits_for_a_lost_value(&rig, page("read", json!({}))), "the notes cannot be read");
+    assert_eq!(rig.client.insist(&[page("read", json!({}))])[0]["result"], "7= ".repeat(100));
 }
