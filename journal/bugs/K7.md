@@ -28,12 +28,20 @@ Whoever removes a record now trims the log first. The removal names the record t
 **Cost.** A topic's first events wait for a cut, for up to 0.4 s in an idle cluster. Beside 4,096 others they wait until one of those has no events left, and later calls that emit to that topic get `retry` meanwhile.
 An append that was repeated is reported one read later. A topic that takes another's place waits for that one's trim.
 
-**Still open.** Nobody counts an append whose worker's view ends before it is answered. So a loss escapes if such appends fill the whole gap, and no other append lands in it first.
-The next view cannot count them: it finds copies of its events before the reported end, but those are also there if they were stored in time and only their answer was lost.
-Telling the two apart would take a digest of each append in the cuts, and reading them all back at each change of view. That changes the stored cuts, and was not built.
-A rule without new data is that no event lies before an end that a cut of an earlier epoch reported. But a checkpoint keeps only the latest ends, so a new view lacks those of the epochs whose events it publishes again.
-`interrupted-append-hides-a-lost-event.py` in `testing/known-bugs` is expected to fail, and did in 4 of 4 runs. If the worker gets its answer, the loss is reported.
-The embedded log's note of each topic's end still shows such a loss, unless it was put back too.
+## Appends that nobody counts
+
+**Seen.** Nobody counts an append whose worker's view ends before it is answered. So a loss escaped if such appends filled the whole gap, in 4 of 4 runs.
+
+**Options.** The next view cannot count them: it finds copies of its events before the reported end, but those are also there if they were stored in time and only their answer was lost.
+Telling the two apart would take a digest of each append in the cuts. With Kafka gone, the log itself can refuse instead.
+
+**Fix.** Each append says how far the cuts have reported its topic to reach, and the log refuses it if the topic is shorter. The worker reports the loss, and appends once a cut has that report.
+A topic can go back only while the log is stopped, so the log looks once for each connection and topic.
+
+**Test.** `an_older_copy_takes_no_event_from_one_who_knows_of_more`. The script that showed the case on real processes held in 2 of 2 runs, and is gone.
+
+**Still open** for events that no cut had reported when the next append began, which are those of the last moments before the log stopped. They still depend on the count above.
+The log's note of each topic's end shows such a loss too, unless it was put back with the topic. No test shows this rest.
 
 **Gone** since [Kafka stopped being a log](../one-log.md). What was open until then: a Kafka broker that restarts can forget a trim whose segment it has not deleted yet. If the topic has given up its place beside 4,096 others by then, no record hides those events.
 No fix was built. The record would have to stay until the segment is gone, and a new topic's events would wait for that long.

@@ -14,7 +14,6 @@ class Bug:
 
 BUGS = [
     Bug("L10", "replica-goes-back-with-its-memory.py"),
-    Bug("K7", "interrupted-append-hides-a-lost-event.py"),
     Bug("W114", "log-that-goes-back-reuses-positions.py", is_intermittent=True),
     Bug("W150", "copy-of-a-running-folder-reads-its-original.py", is_intermittent=True),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),

@@ -73,11 +73,15 @@ pub trait Topics: Send + Sync {
     /// The same for a worker that has acted on the control log up to `read`. If that log has been trimmed
     /// beyond there, the worker may have missed its eviction and a purge of these events. So the log
     /// refuses them.
+    ///
+    /// It also refuses them if it has started again with a partition that ends before it is known to have `reached`.
+    /// They would hide that it is an older copy.
     async fn publish_fenced(
         &self,
         topic: &str,
         messages: &[Message],
         _read: Offset,
+        _reached: &[Offset],
     ) -> Result<Vec<Offset>, LogError> {
         self.publish(topic, messages).await
     }

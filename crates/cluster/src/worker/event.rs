@@ -95,6 +95,11 @@ pub enum Event {
         /// The partition and the epoch of each other copy of those events that a failed attempt may have stored.
         repeats: Vec<(usize, Epoch)>,
     },
+    /// Instead of that: the topic ends before the cuts say it does, and has not taken them.
+    TopicWentBack {
+        view: ViewNumber,
+        topic: Topic,
+    },
 
     Frame(PeerFrame),
     PeerMessage(PeerMessage),

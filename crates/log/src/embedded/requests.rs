@@ -1,5 +1,6 @@
 //! Answers the request of one connection.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -176,15 +177,26 @@ impl Requests {
         request: TopicRequest,
         (incoming, outgoing): &mut Connection,
     ) -> Result<(), LogError> {
+        // A topic can go back only while the server is stopped, which ends the connection.
+        let mut checked = BTreeSet::new();
         match request {
             TopicRequest::Names => outgoing.answer(service.topics().await).await,
             TopicRequest::Publish => loop {
-                let (topic, read): (String, Offset) = incoming.receive().await?;
+                let (topic, read, reached): (String, Offset, Option<Offset>) =
+                    incoming.receive().await?;
                 let records: Vec<_> = incoming.receive().await?;
                 let (topic, count) = (Channel::topic(topic)?, records.len() as u64);
                 let Some(_held) = service.intake().hold_if_open() else {
                     return outgoing.answer(Ok(None::<Offset>)).await;
                 };
+                if reached.is_some()
+                    && checked.insert(topic.clone())
+                    && Some(service.bounds(&topic).await?.unwrap_or_default().end) < reached
+                {
+                    return Err(LogError::Refused(format!(
+                        "{topic} has gone back to an older copy"
+                    )));
+                }
                 let start = service.append_as(Rank::Events, &topic, records, read).await?.await?;
                 outgoing.answer(Ok(Some(start + count))).await?;
             },

@@ -221,12 +221,16 @@ impl TopicOrigin {
         topics: &dyn Topics,
         messages: impl Iterator<Item = Message> + Clone,
         read: Offset,
+        reached: &[Offset],
     ) -> Result<Vec<Offset>, LogError> {
         let publish = |Part { name, partitions, .. }: &'_ Part| {
             let own = messages.clone().filter(|it| partitions.contains(&(it.group as usize)));
             let own = own.map(|it| Message { group: it.group - partitions.start as u32, ..it });
             let (name, own) = (name.clone(), Vec::from_iter(own));
-            async move { topics.publish_fenced(&name, &own, read).await }
+            let reached =
+                reached.iter().zip(&self.firsts).take(partitions.end).skip(partitions.start);
+            let reached = Vec::from_iter(reached.map(|(end, first)| end.saturating_sub(*first)));
+            async move { topics.publish_fenced(&name, &own, read, &reached).await }
         };
         let publications = Vec::from_iter(self.parts.iter().map(publish));
         let ends = self.join(try_join_all(publications).await?)?;
@@ -255,7 +259,7 @@ impl Topics for MovedTopics {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
-        self.publish_fenced(topic, messages, Offset::MAX).await
+        self.publish_fenced(topic, messages, Offset::MAX, &[]).await
     }
 
     async fn publish_fenced(
@@ -263,14 +267,15 @@ impl Topics for MovedTopics {
         topic: &str,
         messages: &[Message],
         read: Offset,
+        reached: &[Offset],
     ) -> Result<Vec<Offset>, LogError> {
         let read = read.saturating_sub(self.origin.streams[&Stream::Control]);
         let Some(origin) = self.origin.topics.get(topic) else {
-            return self.topics.publish_fenced(topic, messages, read).await;
+            return self.topics.publish_fenced(topic, messages, read, reached).await;
         };
         let place = |it: &Message| Message { group: it.group % origin.in_use as u32, ..it.clone() };
         let placed = Vec::from_iter(messages.iter().map(place));
-        let mut ends = origin.publish(&*self.topics, placed.iter().cloned(), read).await?;
+        let mut ends = origin.publish(&*self.topics, placed.iter().cloned(), read, reached).await?;
         ends.truncate(origin.in_use);
         Ok(ends)
     }

@@ -16,7 +16,7 @@ async fn a_worker_that_has_missed_trimmed_control_records_publishes_nothing() {
         let log = connect(&address).await.unwrap();
         let topics = log.topics();
         let publishes =
-            async |read| topics.publish_fenced("a", &[message(0, 1)], read).await.is_ok();
+            async |read| topics.publish_fenced("a", &[message(0, 1)], read, &[]).await.is_ok();
         eventually("an event", async || publishes(0).await).await;
         eventually("a cut", async || log.append(Stream::Control, numbered(0)).await.is_ok()).await;
         eventually("a trim", async || log.trim(Stream::Control, 1).await.is_ok()).await;

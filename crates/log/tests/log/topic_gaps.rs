@@ -29,6 +29,22 @@ async fn publish(dir: &Path, number: u32) -> Vec<u8> {
     fs::read(segment(dir)).unwrap()
 }
 
+#[tokio::test]
+async fn an_older_copy_takes_no_event_from_one_who_knows_of_more() {
+    let dir = tempdir().unwrap();
+    let (dir, older) = (dir.path(), publish(dir.path(), 0).await);
+    publish(dir, 1).await;
+    fs::write(segment(dir), older).unwrap();
+    fs::remove_dir_all(dir.join("topic-ends")).unwrap();
+    with_log(dir, async |log| {
+        let publish =
+            async |reached| log.publish_fenced("a", &[message(2, 0)], u64::MAX, &[reached]).await;
+        assert!(matches!(publish(2).await, Err(LogError::Refused(_))));
+        assert_eq!(publish(1).await, Ok(vec![2]));
+    })
+    .await;
+}
+
 /// For each offset its event's number, `!` for an error, or `-` for an empty record.
 async fn contents(dir: &Path) -> String {
     with_log(dir, async |log| {

@@ -10,6 +10,8 @@
 //!
 //! An append that lands where the topic already had events shows that the topic has gone back to an
 //! older copy. That is reported with the append, since the topic's bounds soon no longer show it.
+//! But that answer may be lost. So the log refuses an append that would land before the reported end, and it waits
+//! until a cut has the report.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -44,6 +46,8 @@ struct Backlog {
     in_flight: usize,
     /// How far the topic had reached before that append began.
     reached: Vec<u64>,
+    /// The log has refused that append, since the topic did not reach so far.
+    has_gone_back: bool,
 }
 
 impl Publisher {
@@ -74,6 +78,11 @@ impl Publisher {
     /// Begins an append for each topic that has events ready and none in flight.
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         for (topic, backlog) in self.backlogs.iter_mut().filter(|(_, it)| it.in_flight == 0) {
+            backlog.has_gone_back =
+                backlog.has_gone_back && backlog.reached == cx.history.log().topic_reach(topic);
+            if backlog.has_gone_back {
+                continue;
+            }
             let mut bytes = 0;
             let waiting = backlog.chunks.iter().map(|(chunk, _)| chunk);
             let ready = waiting.take_while(|chunk| {
@@ -124,6 +133,12 @@ impl Publisher {
         add_counts(self.counts.entry(topic.clone()).or_default(), &counts);
         self.news.note_ends(topic, &ends);
         cx.effects.push_back(Effect::Observe(Observation::Published { events, waited }));
+    }
+
+    pub(crate) fn went_back(&mut self, topic: &Topic) {
+        let backlog = self.backlogs.get_mut(topic).expect("it had an append in flight");
+        (backlog.in_flight, backlog.has_gone_back) = (0, true);
+        self.news.note_ends(topic, &vec![WENT_BACK; backlog.reached.len()]);
     }
 
     /// Whether an epoch would let gateways know more, and outboxes shrink.

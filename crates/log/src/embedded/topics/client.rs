@@ -50,7 +50,7 @@ impl Topics for TopicClient {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
-        self.publish_fenced(topic, messages, Offset::MAX).await
+        self.publish_fenced(topic, messages, Offset::MAX, &[]).await
     }
 
     async fn publish_fenced(
@@ -58,6 +58,7 @@ impl Topics for TopicClient {
         topic: &str,
         messages: &[Message],
         read: Offset,
+        reached: &[Offset],
     ) -> Result<Vec<Offset>, LogError> {
         let _turn = self.publishers.acquire().await.map_err(LogError::unavailable)?;
         let idle = {
@@ -75,7 +76,7 @@ impl Topics for TopicClient {
                 None => wire::dial(&self.server, &request).await?.0,
             };
             loop {
-                outgoing.send(&(topic, read)).await?;
+                outgoing.send(&(topic, read, reached.first())).await?;
                 outgoing.send(&records).await?;
                 if let Some(end) = incoming.receive_arrived::<Result<_, LogError>>().await?? {
                     self.idle.lock().push((incoming, outgoing, Instant::now()));

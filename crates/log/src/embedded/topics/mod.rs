@@ -28,7 +28,8 @@ pub(super) enum Replicas {
 pub(super) enum TopicRequest {
     /// Answered with a list of strings.
     Names,
-    /// Any number of lists of records follow, each after its topic and how far its sender has read the control log.
+    /// Any number of lists of records follow, each after its topic, how far its sender has read the control log, and how far
+    /// it knows the topic to reach.
     /// Each is answered with the offset after it, or with `None` if the leader is handing over and has not taken it.
     Publish,
     /// Answered with batches of frames, for ever.
