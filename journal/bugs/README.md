@@ -403,7 +403,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W107](W107.md) | The second of two records with one ID could win | fixed |
 | [W108](W108.md) | A purge missed the action that an `undo` had started | fixed |
 | [W123](W123.md) | A purge missed the action that followed an `undo`'s action | fixed |
-| [W131](W131.md) | A purge misses the timer that an `undo` sets | partly fixed |
+| [W131](W131.md) | A purge misses the timer that an `undo` sets | fixed |
 | [W124](W124.md) | A negative amount still wrapped beside bits | fixed |
 | [W125](W125.md) | A flattened `IndexMap` arrived sorted beside a `HashMap` with its keys | fixed |
 | [B61](B61.md) | `as _` on a borrow did not compile in a `#[functions]` block | fixed |

@@ -18,4 +18,15 @@
 
 **Cost.** Each later look at a checkpoint also reads the types of those entities.
 
-**Still open.** The proof ends with the job or action. So a purge that starts after the `undo` has run misses the timer, even if an earlier purge has named it, which that one's error says. `a_purge_sees_the_timer_that_an_undo_has_set_before_it` is expected to fail.
+That proof ended with the job or action. So a purge that started after the `undo` had run missed the timer.
+
+## Marks
+
+**Fix.** We then built the second option, and deleted the third. When an `undo` leaves its deleted entity without a field, that entity's timers and awaited IDs are marked, and a purge waits for marked timers.
+A timer's mark is the prefix that a continuation's arguments have. So its run passes the same place and marks what it leaves in turn, and the mark ends with the last timer. A mark of the entity's own would have kept the key for ever.
+
+**Test.** `a_purge_sees_the_timer_that_an_undo_has_set_before_it` was expected to fail before. `the_marked_timers_of_a_deleted_entity_run_once_with_their_arguments` runs a chain of them. No test purges after such a chain.
+
+**Cost.** If the application has actions, a purge reads all entities once more.
+
+**Limits.** The timers that an `undo` has set under an earlier release have no mark. An earlier release cannot run one that has.

@@ -5,7 +5,7 @@
 //! An entity that awaits a continuation has that ID until it is deleted, which proves a deletion. Otherwise the
 //! state shows only that an entity does not exist. That counts too, since an `undo` can start work on an entity that is deleted.
 //!
-//! Timers count only after a proven deletion, since many entities that never existed keep some for ever.
+//! Timers count only if they are [orphans](crate::actions::continuation), since many entities that never existed keep some for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -52,8 +52,10 @@ type Name = (TypeTag, Vec<u8>);
 pub struct HeldKeys {
     holds: BTreeMap<Name, Vec<Hold>>,
     stuck: BTreeSet<Holder>,
-    /// The entities whose timers count.
-    deleted: BTreeSet<Name>,
+    /// The entities whose timers count, unless this is the first checkpoint.
+    watched: Option<BTreeSet<Name>>,
+    /// Those that have orphaned timers.
+    orphaned: BTreeSet<Name>,
     /// By type, when the last of those timers is due.
     timers: BTreeMap<TypeTag, u64>,
 }
@@ -64,23 +66,20 @@ pub struct HolderWatch(Option<First>);
 
 struct First {
     holders: BTreeSet<Holder>,
-    /// The keys that those can hand on to new work.
+    /// The keys that those, or orphaned timers, can hand on to new work.
     handed_on: BTreeSet<Name>,
-    /// Those of them whose deletion is proven.
-    deleted: BTreeSet<Name>,
 }
 
 impl HolderWatch {
     /// What to fill from the next checkpoint.
     pub fn next_keys(&self) -> HeldKeys {
-        let deleted = self.0.as_ref().map(|it| it.deleted.clone()).unwrap_or_default();
-        HeldKeys { deleted, ..HeldKeys::default() }
+        HeldKeys { watched: self.0.as_ref().map(|it| it.handed_on.clone()), ..HeldKeys::default() }
     }
 
     /// Those that still hold the keys, and whether each is stuck.
     pub fn left(
         &mut self,
-        HeldKeys { holds, stuck, .. }: HeldKeys,
+        HeldKeys { holds, stuck, orphaned, .. }: HeldKeys,
         schema: &SchemaHistory,
     ) -> BTreeMap<Holder, bool> {
         // An entity without fields never exists. If it keeps starting work, it must not fail every purge.
@@ -92,12 +91,7 @@ impl HolderWatch {
         let all = || holds.iter().flat_map(|(name, holds)| holds.iter().map(move |it| (name, it)));
         let first = self.0.get_or_insert_with(|| First {
             holders: all().map(|(_, hold)| hold.by.clone()).collect(),
-            handed_on: all().filter(hands_on).map(|it| it.0.clone()).collect(),
-            deleted: all()
-                .filter(hands_on)
-                .filter(|it| it.1.is_missed)
-                .map(|it| it.0.clone())
-                .collect(),
+            handed_on: all().filter(hands_on).map(|it| it.0.clone()).chain(orphaned).collect(),
         });
         let left = all()
             .filter(|(name, it)| first.holders.contains(&it.by) || first.handed_on.contains(name));
@@ -122,8 +116,13 @@ impl HeldKeys {
     }
 
     /// What [`clear`](Self::clear) needs.
-    pub fn entities(&self) -> Vec<Selection> {
-        let tags = BTreeSet::from_iter(self.holds.keys().chain(&self.deleted).map(|(tag, _)| *tag));
+    pub fn entities(&self, schema: &SchemaHistory) -> Vec<Selection> {
+        let names = self.holds.keys().chain(self.watched.iter().flatten());
+        let mut tags = BTreeSet::from_iter(names.map(|(tag, _)| *tag));
+        if self.watched.is_none() && schema.has_actions() {
+            let live = schema.types.iter().filter(|it| it.is_live());
+            tags.extend(live.map(|it| Catalog::tag(&it.stored)));
+        }
         tags.into_iter().map(Selection::of_type).collect()
     }
 
@@ -131,7 +130,11 @@ impl HeldKeys {
     pub fn clear(&mut self, partition: &Partition) {
         for (key, row) in partition.rows() {
             let name = (key.tag(), seen_key(key.name()).into_owned());
-            if self.deleted.contains(&name) && !row.exists() {
+            if self.watched.as_ref().is_none_or(|it| it.contains(&name))
+                && !row.exists()
+                && row.entries(TIMERS).any(|(_, stored)| Timer::decode(stored).is_orphan())
+            {
+                self.orphaned.insert(name.clone());
                 for (timer, stored) in row.entries(TIMERS) {
                     let last = self.timers.entry(key.tag()).or_default();
                     *last = Timer::decode(stored).due(timer).max(*last);
@@ -213,16 +216,6 @@ mod tests {
             let (mut watch, schema) = (HolderWatch::default(), SchemaHistory::default());
             assert_eq!(watch.left(refunding("first", then), &schema).len(), 1);
             assert_eq!(watch.left(refunding("second", None), &schema).len(), left);
-        }
-    }
-
-    #[test]
-    fn timers_are_watched_only_after_a_proven_deletion() {
-        for is_missed in [false, true] {
-            let (mut watch, mut held) = (HolderWatch::default(), refunding("a", Some("refunded")));
-            held.holds.values_mut().flatten().for_each(|hold| hold.is_missed = is_missed);
-            watch.left(held, &SchemaHistory::default());
-            assert_eq!(watch.next_keys().entities().len(), usize::from(is_missed));
         }
     }
 

@@ -285,3 +285,50 @@ pub mod large {
         assert_eq!(kit.actions().iter().filter(|it| it.state == "stuck").count(), 110);
     }
 }
+
+pub mod orphans {
+    use super::*;
+
+    #[entity]
+    pub struct Ticket {
+        is_sold: bool,
+    }
+
+    #[functions]
+    impl Ticket {
+        pub fn sell(&mut self) {
+            self.start(charge("1").then(Self::sold).undo(Self::remind));
+        }
+
+        pub fn remove(&mut self) {
+            self.delete();
+        }
+
+        #[internal]
+        pub fn sold(&mut self, receipt: u64) {
+            self.is_sold = receipt > 0;
+        }
+
+        #[internal]
+        pub fn remind(&self, receipt: u64) -> Result<()> {
+            if receipt == 0 {
+                return abort("last", "");
+            }
+            self.after(LONG).remind(receipt - 1);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn the_marked_timers_of_a_deleted_entity_run_once_with_their_arguments() {
+        let kit = Kit::new(application!(Ticket; actions = [charge]));
+        let ticket = kit.entity::<Ticket>("1");
+        ticket.sell().and_then(|()| ticket.remove()).unwrap();
+        only(&kit).succeed(3u64);
+        kit.advance(LONG * 2 + LONG / 2);
+        assert!(kit.events("failed_timers").is_empty());
+        kit.advance(LONG * 3);
+        let [failure] = &kit.events("failed_timers")[..] else { panic!("the last one aborts") };
+        assert!(failure.value.get().contains(r#""args":{"receipt":0}"#), "{}", failure.value);
+    }
+}

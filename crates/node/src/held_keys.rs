@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{HeldKeys, Holder, HolderWatch, Partition, Selection};
+use epochwright_engine::{HeldKeys, Holder, HolderWatch, Partition, SchemaHistory, Selection};
 use epochwright_snapshot::{CheckpointReader, Snapshots};
 use tokio::time::sleep;
 
@@ -20,7 +20,7 @@ pub(crate) async fn await_release(cluster: &Cluster, snapshots: &Snapshots) -> a
     loop {
         let reading = cluster.read_pinned(async |checkpoint, control| {
             let now = control.last_cut().map_or(0, |cut| cut.stamp.time);
-            Ok((read(snapshots, checkpoint, watch.next_keys()).await?, now))
+            Ok((read(snapshots, checkpoint, control.schema(), watch.next_keys()).await?, now))
         });
         let (held, now) =
             reading.await.context("cannot tell that no job or action holds a deleted key")?;
@@ -44,11 +44,9 @@ fn refusal(left: &BTreeMap<Holder, bool>, timers: &BTreeMap<String, u64>) -> Str
     let mut names = Vec::from_iter(left.keys().take(MAX_NAMED).map(Holder::to_string));
     names.extend((left.len() > MAX_NAMED).then(|| format!("{} more", left.len() - MAX_NAMED)));
     names.extend(timers.keys().map(|entity| format!("timers of `{entity}`")));
-    let caveat =
-        if timers.is_empty() { "" } else { ". If you run it sooner, it overlooks those timers" };
     format!(
         "the keys of entities that are gone are still in {}; run `purge` again once those have \
-         ended, or you have given them up{caveat}",
+         ended, or you have given them up",
         names.join(", ")
     )
 }
@@ -56,13 +54,14 @@ fn refusal(left: &BTreeMap<Holder, bool>, timers: &BTreeMap<String, u64>) -> Str
 async fn read(
     snapshots: &Snapshots,
     checkpoint: &Checkpoint,
+    schema: &SchemaHistory,
     mut held: HeldKeys,
 ) -> anyhow::Result<HeldKeys> {
     let reader = with_retries(|| snapshots.reader(checkpoint)).await?;
     for selection in HeldKeys::holders() {
         scan(&reader, &selection, |partition| held.add(partition)).await?;
     }
-    for selection in held.entities() {
+    for selection in held.entities(schema) {
         scan(&reader, &selection, |partition| held.clear(partition)).await?;
     }
     Ok(held)

@@ -16,8 +16,7 @@ pub(super) fn report(timer: &Transaction, answer: Answer, cx: &Context) -> Optio
     if !cx.directives.is_from_earlier_release {
         let name = |tag| catalog.get(catalog.any_of(tag)).map(|function| &*function.entity);
         report.target = stored.target.map(|(tag, key)| Target { entity: name(tag), key });
-        report.args =
-            serde_json::from_slice(stored.arguments).ok().filter(|_| stored.arguments != b"{}");
+        report.args = serde_json::from_slice(stored.json()).ok().filter(|_| stored.json() != b"{}");
     }
     let value = serde_json::to_vec(&report).expect("strings can be written as JSON");
     let (entity, function) = (timer.root.as_ref(), catalog.any_of(timer.root.tag()));

@@ -8,7 +8,7 @@ use super::lane::Lane;
 use super::{Listing, Source, operator};
 use crate::actions::Given;
 use crate::actions::layer::{Layer, json, read, stored_name};
-use crate::model::action::AWAITED;
+use crate::model::action::{AWAITED, ORPHAN};
 use crate::model::job::{JobCall, Progress, Record};
 use crate::{
     Application, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop, Stored, limits,
@@ -166,7 +166,7 @@ pub fn cancel(
         let jobs = scope.read_entries(span)?;
         for (id, its_name) in jobs.iter() {
             low = [id, &[0]].concat();
-            if its_name == name.as_bytes() {
+            if its_name.strip_suffix(ORPHAN).unwrap_or(its_name) == name.as_bytes() {
                 let id = String::from_utf8_lossy(id);
                 JobFunction::CancelHere.tell((application, scope), &id, &())?;
             }

@@ -20,6 +20,8 @@ pub(crate) const STUCK: FieldId = FieldId::named("\0stuck actions");
 /// On any entity, the IDs that it awaits a continuation for. Its deletion removes them. A job's
 /// has the job's name as its value.
 pub(crate) const AWAITED: FieldId = FieldId::named("\0awaited");
+/// It ends such a value if the entity had been deleted before. No name has this byte.
+pub(crate) const ORPHAN: &[u8] = &[0xff];
 
 /// Whether an entity type belongs to the runtime. Only an administrator may call one, and no list shows it.
 pub fn is_reserved(entity: &str) -> bool {

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::key::{EntityKey, KeyHead, TypeTag};
 use super::row::Row;
+use crate::actions::continuation::timer_arguments;
 use crate::{FieldId, Position, RequestHash, Secret, limits};
 
 /// No field of an application can have this name.
@@ -88,6 +89,16 @@ impl<'a> Timer<'a> {
     /// that is due differs from any that replaces it.
     pub(crate) fn due(&self, name: &[u8]) -> u64 {
         name.strip_prefix(&[UNNAMED]).map_or(self.time, leading_time)
+    }
+
+    /// Its arguments as the application gave them.
+    pub(crate) fn json(&self) -> &'a [u8] {
+        timer_arguments(self.arguments).0
+    }
+
+    /// Whether it was set on an entity that had been deleted.
+    pub(crate) fn is_orphan(&self) -> bool {
+        timer_arguments(self.arguments).1
     }
 
     /// The type whose function it calls, if a timer of `entity`.

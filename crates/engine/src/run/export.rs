@@ -192,7 +192,8 @@ impl Exporter {
         timers.sort_by_key(|(name, timer)| timer.due(name));
         out.extend_from_slice(br#","timers":["#);
         for (number, (name, timer)) in timers.into_iter().enumerate() {
-            let (due, Timer { function, target, arguments, .. }) = (timer.due(name), timer);
+            let (due, arguments, Timer { function, target, .. }) =
+                (timer.due(name), timer.json(), timer);
             let (tag, key) = target.unwrap_or((self.head.tag, entity.key()));
             // An unnamed timer is stored under bytes that are not UTF-8.
             write_text(

@@ -253,7 +253,7 @@ impl SchemaCheck {
             target.reader.as_ref().map_err(|it| format!("its timer calls a type, and {it}"))?;
         // Whoever drops a type gives up its timers on purpose.
         let Some(entity) = reader.as_ref().filter(|_| self.runs_timers) else { return Ok(()) };
-        let Timer { function, arguments, .. } = timer;
+        let (function, arguments) = (timer.function, timer.json());
         let Some(found) = target.functions.get(function) else {
             return Err(format!(
                 "its pending timer calls `{entity}.{function}`, which this version lacks. Keep an \

@@ -54,6 +54,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a continuation runs on an entity that was deleted meanwhile",
-        edits: &[("engine/src/actions/continuation.rs", "if runs == Runs::UnlessDeleted &&", "if false &&")],
+        edits: &[("engine/src/actions/continuation.rs", "runs == Runs::UnlessDeleted {", "false {")],
     },
 ];

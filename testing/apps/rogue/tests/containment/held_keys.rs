@@ -74,9 +74,7 @@ fn a_purge_sees_the_timer_that_an_undo_sets_while_it_waits() {
     assert!(verdict.contains("still in timers of `member`"), "{verdict}");
 }
 
-/// A known issue: see journal/bugs/W131.md.
 #[test]
-#[should_panic(expected = "the timer was missed")]
 fn a_purge_sees_the_timer_that_an_undo_has_set_before_it() {
     let rig = club::start(&[]);
     call(&rig, "ada", "book");
