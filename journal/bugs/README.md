@@ -424,7 +424,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W137](W137.md) | `import` ran an NDJSON row twice that had lost its `id` to another row | fixed |
 | [W139](W139.md) | A true repeat got `id_reused` beside a default such as `rate: float = 0` | partly fixed |
 | [W146](W146.md) | The Rust client's repeat got `id_reused` if an argument was a `HashSet` | fixed |
-| [W150](W150.md) | A copy of a running cluster's folder answers reads from its original | open |
+| [W150](W150.md) | A copy of a running cluster's folder answers reads from its original | fixed |
 | [W151](W151.md) | `purge` succeeded early if a listing was empty | fixed |
 | [W143](W143.md) | A result or an event can lack a dataclass's member that has its default | fixed |
 | [W144](W144.md) | A `Decimal` in a model was rounded if a client sent it as a number | fixed |

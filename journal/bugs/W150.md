@@ -6,9 +6,16 @@
 
 **Cause.** By reading: the newest view in the copy's log names the original's live workers, and both have one secret. The copy's gateway follows that view until its coordinator replaces it. A restore avoids this with a view that has no members.
 
-**Fix.** None was built. A gateway and a worker cannot tell that they read two copies of one log, so the links' handshake would need a token that a log draws when it starts. That changes the protocol.
-Until then, send nothing to a copy before `up` says that it is ready, or restore a backup instead.
+**Options.** We built the third, and worked out the others on paper.
 
-**Test.** `testing/known-bugs/copy-of-a-running-folder-reads-its-original.py` is expected to fail.
+1. *A token that a log draws when it starts.* Every node would have to learn it again after each restart or election of the log, before it could dial a worker.
+2. *A gateway waits for a new cut before it follows a view.* The copy's workers and log replicas could still dial the original's.
+3. *Nodes that `up` has started for two different folders refuse each other.*
 
-**Cost.** None.
+**Fix.** `up` gives its nodes the device and the inode of their folder of logs, and both ends of a link send that with their protocol's number. Commands, and nodes that were started by hand, send 0 and meet anyone.
+
+**Test.** `the_nodes_of_two_folders_refuse_each_other`. The script that showed the case on real processes failed in one run before, held in 3 of 3 after, and is gone.
+
+**Cost.** Eight bytes for each connection.
+
+**Limits.** A deployed cluster has no such folder. Copy one with `backup` and `restore`, or keep the copy off the original's network.

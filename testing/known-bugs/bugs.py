@@ -15,7 +15,6 @@ class Bug:
 BUGS = [
     Bug("L10", "replica-goes-back-with-its-memory.py"),
     Bug("W114", "log-that-goes-back-reuses-positions.py", is_intermittent=True),
-    Bug("W150", "copy-of-a-running-folder-reads-its-original.py", is_intermittent=True),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
     Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),

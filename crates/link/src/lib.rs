@@ -38,7 +38,7 @@ mod tuning;
 
 pub use args::{Insecure, SecurityArgs};
 pub use credentials::{Credentials, trusting, write_secret};
-pub use greeting::PROTOCOL;
+pub use greeting::{FOLDER_VARIABLE, PROTOCOL};
 pub use issue::IssueArgs;
 pub use links::{Acceptor, Links};
 pub use listen::when_port_is_free;

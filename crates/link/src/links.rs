@@ -123,7 +123,7 @@ fn node_tls(
 }
 
 async fn greet(link: Link) -> io::Result<Link> {
-    timeout(TUNING.handshake_timeout, greeting::exchange(link)).await?
+    timeout(TUNING.handshake_timeout, greeting::exchange(link, *greeting::FOLDER)).await?
 }
 
 impl MutualTls {

@@ -1,6 +1,7 @@
 //! `cluster.json`, which describes a running cluster to other programs.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -113,6 +114,10 @@ impl Process {
         let log = std::fs::File::options().create(true).append(true).open(&self.log_file);
         let log = log.with_context(|| format!("cannot open {}", self.log_file.display()))?;
         let mut command = Command::new(program);
+        // No copy of the folder has this number, and nodes with two different ones refuse each other.
+        let folder = std::fs::metadata(self.log_file.with_file_name("."))?;
+        let number = folder.dev().rotate_left(32) ^ folder.ino();
+        command.env(epochwright_link::FOLDER_VARIABLE, number.to_string());
         if interrupt::is_interactive() {
             // Only `up` should get Ctrl-C. It then stops the nodes in order.
             command.process_group(0);
