@@ -20,8 +20,20 @@ It passed 247 more runs, 131 of them with replicas paused for up to 1.2 s, which
 
 **Attacked.** A review filled three replicas' disks, with kills and power cuts just as the journal was trimmed out of turn. No acknowledged record was lost.
 
-**Still open.** Raft also awaits the write of a vote. If one queues behind the failing append before Raft has purged the emptied segment, that purge is never asked for, and failing disks themselves cause elections.
-That review showed it on real processes, with a slow save of the summary. Nothing committed until the replicas were restarted, which freed the segment. No fix was built.
-`an_append_that_cannot_be_written_does_not_keep_raft_from_asking_for_a_purge` is expected to fail.
+## A vote behind the append
+
+**Seen.** Raft also awaits the write of a vote. If one queues behind the failing append before Raft has purged the emptied segment, that purge is never asked for, and failing disks themselves cause elections.
+That review showed it on real processes, with a slow save of the summary. Nothing committed until the replicas were restarted, which freed the segment.
+
+**Options.** We built the third, and worked out the others on paper.
+
+1. *Let the vote overtake the append.* The expected failure asked for that. But Raft takes a stored vote as proof that all before it is stored, and would acknowledge entries that are not on the disk.
+2. *Trim the segment without Raft.* A leader's replication may still be reading it.
+3. *Do what the operator did.*
+
+**Fix.** A replica that cannot write, and has kept an emptied segment for a second, opens its folder again, which purges. That is a crash as far as Raft knows. It can happen once for each segment.
+The first fix stays, since it frees the disk without ending any connection.
+
+**Test.** `a_replica_that_cannot_write_frees_an_emptied_segment_without_raft` takes the place of the expected failure. We did not see it fail without the fix, nor repeat the review's run on real processes.
 
 **Suspicion.** By reading, a cut whose append has timed out may still be stored, so each repeat takes its space again.

@@ -320,7 +320,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H108](H108.md) | One lost object stops every later import under a name | partly fixed |
 | [H109](H109.md) | A replica that crashed while it truncated its journal waited for both others | fixed |
 | [H110](H110.md) | `purge` never ended if its listing took 8 s | fixed |
-| [H111](H111.md) | A full disk kept the segments that it had already emptied | partly fixed |
+| [H111](H111.md) | A full disk kept the segments that it had already emptied | fixed |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
 | [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | open |
 | [H180](H180.md) | A folder that had crashed under b852ea0f did not open | fixed |

@@ -93,6 +93,12 @@ impl Archive {
         !self.saved.lock().is_known_to_raft
     }
 
+    /// The end of the journal's oldest segment, if nothing but Raft needs that any more.
+    pub(super) fn emptied_segment(&self) -> Option<Index> {
+        let settled = self.saved.lock().summary.head.applied.next_index();
+        self.journal.closed_segments().first().map(|it| it.end).filter(|end| *end <= settled)
+    }
+
     /// Applies the entries that are known to be committed, a batch at a time. Raft would read all at once.
     pub(super) async fn replay(&self) -> io::Result<()> {
         loop {

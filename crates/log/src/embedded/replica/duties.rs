@@ -41,10 +41,25 @@ impl Replica {
         tokio::select! {
             Err(error) = work => tracing::error!("the replica starts again: {error:#}"),
             () = self.await_rebuild() => return,
+            () = self.await_overdue_purge() => tracing::warn!("the replica starts again, to free its disk"),
         }
         self.resign();
         if self.health.damaged.is_cancelled() {
             self.await_rebuild().await;
+        }
+    }
+
+    /// Raft purges nothing while it awaits a vote or a truncation, and those wait behind an append that may need
+    /// the purge's space. They must not overtake it, since Raft would take the append for stored. A start purges by itself.
+    async fn await_overdue_purge(&self) {
+        let mut earlier = None;
+        loop {
+            sleep(TUNING.embedded.heartbeat).await;
+            let emptied = self.archive.emptied_segment().filter(|_| self.health.is_failing());
+            if emptied.is_some() && earlier == emptied {
+                return;
+            }
+            earlier = emptied;
         }
     }
 

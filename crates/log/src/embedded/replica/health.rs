@@ -48,7 +48,11 @@ impl Health {
         }
     }
 
+    pub(super) fn is_failing(&self) -> bool {
+        self.is_failing.load(Ordering::Relaxed)
+    }
+
     pub(super) fn is_sound(&self) -> bool {
-        !self.is_failing.load(Ordering::Relaxed) && !self.damaged.is_cancelled()
+        !self.is_failing() && !self.damaged.is_cancelled()
     }
 }

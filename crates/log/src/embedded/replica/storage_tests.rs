@@ -12,12 +12,13 @@ use openraft::{EntryPayload, RaftLogReader, StorageError};
 use tempfile::{TempDir, tempdir};
 use tokio::time::{sleep, timeout};
 
+use super::Replica;
 use super::archive::Archive;
 use super::command::{Command, Entry, LogId, Types, Vote};
 use super::journal::Journal;
 use crate::embedded::folder::{Kind, Lock};
 use crate::embedded::segment::Segment;
-use crate::embedded::settings::Settings;
+use crate::embedded::settings::{Replication, Settings};
 use crate::embedded::store::Store;
 
 pub(super) fn open(dir: &Path) -> Arc<Archive> {
@@ -91,19 +92,36 @@ async fn a_purge_frees_its_segments_while_an_earlier_append_cannot_be_written() 
     assert!(found.iter().map(|entry| entry.log_id).eq([2, 3, 4].map(id)), "{found:?}");
 }
 
-/// A known issue: see journal/bugs/H111.md.
+/// No Raft runs, since the replica has no peers. So nothing asks for a purge, as when Raft awaits the vote.
 #[tokio::test]
-#[should_panic = "Raft waits for the vote"]
-async fn an_append_that_cannot_be_written_does_not_keep_raft_from_asking_for_a_purge() {
+async fn a_replica_that_cannot_write_frees_an_emptied_segment_without_raft() {
     let vote = Vote::new(1, 0);
     let erasure =
         |index| Entry::new(LogId::new(vote.leader_id, index), EntryPayload::Normal(Command::Erase));
     let dir = tempdir().unwrap();
-    let archive = open(dir.path());
-    let mut journal = archive.journal.clone();
-    journal.blocking_append([0, 1, 2].map(erasure)).await.unwrap();
-    fs::create_dir(Segment::path(&archive.store.folder.file("journal"), 3)).unwrap();
+    // These are bound and never accept, so no other process can answer in the peers' place.
+    let peers = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = peers.each_ref().map(|it| it.local_addr().unwrap().to_string());
+    let replication = Replication { number: 0, addresses, replaces: None };
+    let replica = Replica::open(&Settings::lone("", dir.path(), 1), &replication, false).unwrap();
+    let (replica, entries) = (Arc::new(replica), [0, 1, 2].map(erasure));
+    let (mut journal, folder) =
+        (replica.archive.journal.clone(), replica.store().folder.file("journal"));
+    journal.blocking_append(entries.clone()).await.unwrap();
+    let obstacle = Segment::path(&folder, 3);
+    fs::create_dir(&obstacle).unwrap();
     journal.append([erasure(3)], IOFlushed::noop()).await.unwrap();
-    let saving = timeout(Duration::from_secs(3), journal.save_vote(&vote));
-    saving.await.expect("Raft waits for the vote").unwrap();
+    let saving = tokio::spawn(async move { journal.save_vote(&vote).await });
+    entries.into_iter().for_each(|entry| drop(replica.archive.ledger.lock().apply(entry)));
+    replica.archive.tidy().await.unwrap();
+
+    timeout(Duration::from_secs(60), replica.run()).await.expect("it waits for Raft");
+    assert!(!replica.stop().await, "it is not damaged");
+    assert!(saving.await.unwrap().is_err(), "the vote has overtaken the append");
+    drop(replica);
+    fs::remove_dir(&obstacle).unwrap();
+    let archive = open(dir.path());
+    assert_eq!(archive.emptied_segment(), None);
+    archive.journal.delete_purged(archive.store.folder.clone()).await.unwrap();
+    assert_eq!(Segment::list(&folder).unwrap(), [2]);
 }
