@@ -7,15 +7,17 @@
 **Cause, by reading.** The log refuses the epoch, and that ends the view. [The fix for H96](H96.md) sheds timers only while the log says that it is short. That does not depend on the size of the refused record, so the log has room again, and the timer runs again.
 Nothing remembers which timer caused the refusal, and a timer is never given up.
 
-**Fix.** None. We weighed two rules, and built neither.
+**Options.** We built the second.
 
-| rule | why not |
+| rule | |
 |---|---|
 | Shed all writers for a while after a refusal. | It stops every timer and call for the sake of one, and the view still ends after each wait. |
-| Shed only what is too large for the log. | That is the right rule. But workers hear only one of three states from the log, and not its free bytes, so it changes the protocol. |
+| Shed only what is too large for the log. | Workers heard only one of three states from the log, and not its free bytes, so it changes the protocol. |
 
-**Test.** `testing/known-bugs/timer-that-never-fits-ends-every-view.py` is expected to fail, and did in three runs of three.
+**Fix.** The log says each second how many bytes of work it would take. A transaction that writes more is shed: a call gets `retry`, and a timer stays due. The plan records that, so a replay has no such rule.
 
-**Cost.** None, since nothing has changed.
+**Test.** `only_a_call_that_writes_more_than_the_log_has_room_for_is_shed`. The script that showed the case had failed in three runs of three. In one run after the fix, no view ended in 45 s, and it is gone. We did not measure the other calls meanwhile.
 
-**Still open.** A disk of [the documented size](../../docs/operations/sizing.md#the-log) avoids it.
+**Cost.** Writes count as they are before compression, so one that would just have fitted is shed too. A timer that is shed runs again in vain, within the timers' share of the time.
+
+**Limits.** Writes that fit singly but not together, or a disk that another program has filled within the last second, still end a view.

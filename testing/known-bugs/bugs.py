@@ -19,7 +19,6 @@ BUGS = [
     Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
     Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
-    Bug("H105", "timer-that-never-fits-ends-every-view.py", is_intermittent=True, needs_root=True),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("B20", "timers-wait-for-a-refused-topic.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),

@@ -1,5 +1,4 @@
-"""The application of the scripts for H15, H105, B5 and B20."""
-import hashlib
+"""The application of the scripts for H15, B5 and B20."""
 from datetime import timedelta
 
 from epochwright import Entity, internal, read_only
@@ -43,19 +42,3 @@ class File(Entity):
 
     def fill(self, size: int) -> None:
         self.a, self.b, self.c, self.d = ((self.key + part).encode().ljust(size) for part in "abcd")
-
-
-class Archive(Entity):
-    noise: bytes = b""
-
-    def fill_later(self, parts: int) -> None:
-        self.after(timedelta(seconds=1)).fill(parts)
-
-    @internal
-    def fill(self, parts: int) -> None:
-        for part in range(parts):
-            Archive(f"{self.key}-{part}").store()
-
-    @internal
-    def store(self) -> None:
-        self.noise = hashlib.shake_128(self.key.encode()).digest(900_000)

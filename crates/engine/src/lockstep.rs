@@ -25,6 +25,7 @@ pub struct Input {
     pub continues_burst: bool,
     pub is_full: bool,
     pub huge_write_bytes: Option<usize>,
+    pub log_room: Option<usize>,
     pub write_limit: Option<usize>,
 }
 
@@ -98,6 +99,7 @@ impl Lockstep {
                 continues_burst: input.continues_burst,
                 is_full: input.is_full,
                 huge_write_bytes: input.huge_write_bytes,
+                log_room: input.log_room,
                 timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));

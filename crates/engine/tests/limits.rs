@@ -281,6 +281,7 @@ struct Cluster {
     calls: u64,
     is_full: bool,
     huge_write_bytes: Option<usize>,
+    log_room: Option<usize>,
     write_limit: Option<usize>,
 }
 
@@ -322,6 +323,7 @@ impl Cluster {
             calls: 0,
             is_full: false,
             huge_write_bytes: None,
+            log_room: None,
             write_limit: None,
         }
     }
@@ -335,6 +337,7 @@ impl Cluster {
             decisions,
             is_full: self.is_full,
             huge_write_bytes: self.huge_write_bytes,
+            log_room: self.log_room,
             write_limit: self.write_limit,
             ..Input::default()
         };
@@ -630,6 +633,26 @@ fn an_epoch_writes_little_more_than_the_store_has_room_for() {
             finished.extend(some);
         }
         assert!(finished.values().eq(["0"; 90]), "{finished:?}");
+        cluster.replay(2);
+    }
+}
+
+#[test]
+fn only_a_call_that_writes_more_than_the_log_has_room_for_is_shed() {
+    for workers in [1, 3] {
+        let mut cluster = Cluster::new(workers);
+        for (room, large) in [(500_000, "Shed"), (50_000_000, "0")] {
+            cluster.log_room = Some(room);
+            let keys = Vec::from_iter((0..9).map(|n| format!("root{n}")));
+            let mut calls = Some(batch(keys.iter().enumerate().map(|(n, key)| match n % 3 {
+                0 => (key.clone(), &**key, "write", "400000".into()),
+                1 => (key.clone(), &**key, "write", "600000".into()),
+                _ => (key.clone(), &**key, "write_elsewhere", n.to_string()),
+            })));
+            let finished =
+                BTreeMap::from_iter((0..20).flat_map(|_| answers(&cluster.epoch(calls.take()))));
+            assert!(finished.values().eq(&["0", large, large].repeat(3)), "{finished:?}");
+        }
         cluster.replay(2);
     }
 }

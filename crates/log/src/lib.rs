@@ -34,7 +34,7 @@ pub use attachment::{ATTACHMENT_HEADER_BYTES, attach, detach};
 pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
 pub use moving::{Filler, Move};
 pub use replica_status::{ReplicaState, ReplicaStatus, Stage, StageTimes};
-pub use space::{Rank, Space};
+pub use space::{Rank, Space, SpaceReport};
 pub use topics::{
     DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,
     is_filler, records_at,
@@ -165,7 +165,7 @@ pub trait Log: Send + Sync {
     }
 
     /// Tells how full the log is, whenever that changes and now and then.
-    fn watch_space(&self) -> BoxStream<'static, Space> {
+    fn watch_space(&self) -> BoxStream<'static, SpaceReport> {
         futures::stream::empty().boxed()
     }
 

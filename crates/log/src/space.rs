@@ -34,3 +34,10 @@ pub enum Space {
     /// Enough only for the checkpoints that free it.
     Spent,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceReport {
+    pub space: Space,
+    /// The most [work](Rank::Work) that the log would take now.
+    pub work_bytes: u64,
+}

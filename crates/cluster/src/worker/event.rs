@@ -40,6 +40,8 @@ pub enum Event {
         view: ViewNumber,
     },
     LogSpace(super::LogSpace),
+    /// The most bytes that the log would take for an epoch that has started work.
+    LogRoom(u64),
 
     Input {
         view: ViewNumber,

@@ -105,6 +105,7 @@ pub(super) struct MissingInput {
     needs_serial_rows: bool,
     pub(super) detour: Option<Detour>,
     is_blocked: bool,
+    overflows_log: bool,
     /// It is not its turn for a [huge write](super::huge_writes).
     awaits_turn: bool,
     /// It had to guess a result.
@@ -124,6 +125,7 @@ impl MissingInput {
     ) -> DeferReason {
         match self {
             Self { detour: Some(detour), .. } => DeferReason::Failed((*detour).into()),
+            Self { overflows_log: true, .. } => DeferReason::OverflowsLog,
             Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
             Self { awaits_turn: true, .. } => DeferReason::AwaitsStore,
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
@@ -319,6 +321,10 @@ impl Attempt {
         run
     }
 
+    pub(super) fn overflows_log(run: &Run, cx: &Context) -> bool {
+        cx.policy.log_room.is_some_and(|room| run.output > room) && !run.aborted()
+    }
+
     /// Keeps the events of a run that has ended, unless one of their topics takes none now.
     pub(super) fn take_events(&mut self, run: &mut Run, cx: &mut Context) -> bool {
         self.events = std::mem::take(&mut run.events);
@@ -408,6 +414,10 @@ impl Attempt {
         }
         let mut run = self.run(mode, view, budget, cx);
         if run.outcome.is_some() {
+            if Self::overflows_log(&run, cx) {
+                self.learn(run, None, &mut missing, cx);
+                return Err(MissingInput { overflows_log: true, ..missing });
+            }
             if !self.take_events(&mut run, cx) {
                 // The real rows may not emit to that topic.
                 self.is_blocked = run.touches.iter().all(|(_, it)| it.origin == Origin::Source);

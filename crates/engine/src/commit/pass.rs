@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::attempt::MissingInput;
+use super::attempt::{Attempt, MissingInput};
 use super::budget::{Budget, BudgetKey};
 use super::copies::Copies;
 use super::entities::{Entities, EntityId, Writers};
@@ -347,6 +347,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         let is_local = run.touches.iter().all(|(key, _)| state.owns(key));
         if run.outcome.is_none()
             || !(is_local || sends_the_same(local, &run, arena, state))
+            || Attempt::overflows_log(&run, self.cx)
             || !local.attempt.take_events(&mut run, self.cx)
             || !local.attempt.has_turn(&run, self.cx)
         {

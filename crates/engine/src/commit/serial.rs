@@ -135,7 +135,12 @@ impl Serial {
                 0
             });
             let has_earned = missing.detour.is_none()
-                && !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
+                && !matches!(
+                    reason,
+                    DeferReason::AwaitsStore
+                        | DeferReason::TopicBlocked
+                        | DeferReason::OverflowsLog
+                )
                 && (blocks || !missing.values.first().is_some_and(is_in_store))
                 && self.rounds < rounds
                 && !attempt.transaction.is_out_of_time();

@@ -64,6 +64,8 @@ pub struct EpochInput {
     pub is_full: bool,
     /// This worker takes only one transaction that writes more. A replay ignores it.
     pub huge_write_bytes: Option<usize>,
+    /// A transaction that writes more is shed, since the log would refuse its epoch. A replay ignores this.
+    pub log_room: Option<usize>,
 }
 
 /// What every worker must know after a step.

@@ -31,7 +31,7 @@ use crate::feed::Feed;
 use crate::tuning::TUNING;
 use crate::{
     Filler, Log, LogError, MAX_RECORD_BYTES, Offset, Pace, PartOutcome, Rank, Record,
-    ReplicaStatus, Space, Stream, Topics,
+    ReplicaStatus, SpaceReport, Stream, Topics,
 };
 
 struct Client {
@@ -150,7 +150,7 @@ impl Log for Client {
         self.parts.append((part, read))
     }
 
-    fn watch_space(&self) -> BoxStream<'static, Space> {
+    fn watch_space(&self) -> BoxStream<'static, SpaceReport> {
         let request = Request::Use(self.identity, Stream::Control, Action::WatchSpace);
         let start = (self.server.clone(), request, None);
         let reports = stream::unfold(start, async |(server, request, mut connection)| {
@@ -249,7 +249,7 @@ async fn next_space(
     server: &Remote,
     request: &Request,
     connection: Option<Connection>,
-) -> Result<(Space, Connection), LogError> {
+) -> Result<(SpaceReport, Connection), LogError> {
     let mut connection = match connection {
         Some(open) => open,
         None => wire::dial(server, request).await?.0,

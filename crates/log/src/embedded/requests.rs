@@ -282,8 +282,8 @@ async fn act(
         Action::WatchSpace => {
             let mut room = service.room().watch();
             loop {
-                let space = room.borrow_and_update().space();
-                outgoing.answer(Ok(space)).await?;
+                let report = room.borrow_and_update().report();
+                outgoing.answer(Ok(report)).await?;
                 let _ = timeout(TUNING.embedded.heartbeat, room.changed()).await;
             }
         }

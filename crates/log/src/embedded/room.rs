@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::folder::Folder;
 use crate::tuning::TUNING;
-use crate::{LogError, MAX_RECORD_BYTES, Rank, Space};
+use crate::{LogError, MAX_RECORD_BYTES, Rank, Space, SpaceReport};
 
 /// The free space of a disk.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -103,8 +103,15 @@ impl Room {
         self.stream_reserve / 16 * sixteenths
     }
 
+    pub(super) fn report(self) -> SpaceReport {
+        SpaceReport {
+            space: self.space(),
+            work_bytes: self.free.saturating_sub(self.floor(Rank::Work)),
+        }
+    }
+
     /// It is short a little before input is refused, since a refusal leaves the record's size free.
-    pub(super) fn space(self) -> Space {
+    fn space(self) -> Space {
         if self.free < self.floor(Rank::Work) - self.stream_reserve / 16 {
             Space::Spent
         } else if self.free < self.floor(Rank::Input) + self.stream_reserve / 32 {

@@ -63,7 +63,7 @@ pub(super) enum Action {
     Roll,
     /// Like `Read`, but control records keep their attachments.
     ReadWhole { from: Offset },
-    /// Answered with the log's [`Space`](crate::Space), without end.
+    /// Answered with [reports](crate::SpaceReport) of the log's space, without end.
     WatchSpace,
     /// Any number of parts of cuts follow, each with how far its sender has read the control log. Each is
     /// answered with its [outcome](crate::PartOutcome), in order.

@@ -14,7 +14,7 @@ use super::Filler;
 use super::notes::{Origin, Part, TopicOrigin};
 use crate::{
     DEFAULT_RETENTION, Log, LogError, Message, Offset, PartOutcome, Rank, Record, ReplicaStatus,
-    Space, Start, Stream, TopicRecords, Topics,
+    SpaceReport, Start, Stream, TopicRecords, Topics,
 };
 
 pub(super) struct Moved {
@@ -126,7 +126,7 @@ impl Log for Moved {
         self.log.append_part(part, read.saturating_sub(first)).map(move |it| it.map(shift)).boxed()
     }
 
-    fn watch_space(&self) -> BoxStream<'static, Space> {
+    fn watch_space(&self) -> BoxStream<'static, SpaceReport> {
         self.log.watch_space()
     }
 

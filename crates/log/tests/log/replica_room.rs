@@ -100,7 +100,7 @@ async fn a_journal_with_more_events_than_there_is_room_to_copy_is_freed() {
 }
 
 pub(crate) async fn await_space(log: &dyn Log, wanted: Space) {
-    let mut reports = log.watch_space();
+    let mut reports = log.watch_space().map(|it| it.space);
     eventually(&format!("{wanted:?}"), async || reports.next().await == Some(wanted)).await;
 }
 
@@ -108,7 +108,10 @@ pub(crate) async fn await_space(log: &dyn Log, wanted: Space) {
 pub(crate) async fn each_rank_leaves_room_for_the_next(log: &dyn Log) {
     let (shard, record) = (Stream::Shard(0), noise(1 << 19));
     await_space(log, Space::Enough).await;
-    let mut reports = log.watch_space().skip_while(|it| std::future::ready(*it == Space::Enough));
+    let mut reports = log
+        .watch_space()
+        .map(|it| it.space)
+        .skip_while(|it| std::future::ready(*it == Space::Enough));
     let flood = async || log.append(shard, record.clone()).await.is_ok_and(|offset| offset > 128);
     tokio::select! {
         space = reports.next() => assert_eq!(space, Some(Space::Short)),

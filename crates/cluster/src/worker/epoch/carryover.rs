@@ -36,6 +36,7 @@ pub(crate) struct Carryover {
     /// Some member said that of itself in the last epoch.
     pub(crate) is_anyone_cut_off: bool,
     pub(crate) log_space: LogSpace,
+    pub(crate) log_room: Option<usize>,
     pub(crate) is_store_short: bool,
 }
 
@@ -49,6 +50,7 @@ impl Carryover {
             is_cut_off: false,
             is_anyone_cut_off: false,
             log_space: LogSpace::Enough,
+            log_room: None,
             is_store_short: false,
         }
     }

@@ -175,6 +175,7 @@ impl Running {
             continues_burst: parts.carryover.size.is_spreading_burst(),
             is_full: self.admission.anyone_full,
             huge_write_bytes: Some(Admission::huge_write_bytes(cx)),
+            log_room: parts.carryover.log_room,
             is_early: !parts.steps.fetches.count_wait(now),
             ..EpochInput::default()
         };
