@@ -417,7 +417,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [B70](B70.md) | A store that wrongly denies objects gets a sound upgrade refused | fixed |
 | [W132](W132.md) | A negative constant, and an amount behind `map_err`, wrapped in a cast | fixed |
 | [W113](W113.md) | Three casts of a plain amount were not checked | fixed |
-| [W114](W114.md) | A log that goes on from an older copy gives out its positions again | open |
+| [W114](W114.md) | A log that goes on from an older copy gives out its positions again | partly fixed |
 | [W134](W134.md) | A clock that jumps just after `confirm-time` is believed | fixed |
 | [W117](W117.md) | `import` ran a renumbered row twice if its ID was also its key | fixed |
 | [W136](W136.md) | Two imports at once ran a renumbered row twice | fixed |

@@ -15,11 +15,16 @@ One that uses the event's `id` does so only if entity, key and value are equal t
 
 **Cause.** The next epoch follows the last one in the log. Only a restore skips ahead.
 
-**Fix.** The guide now has all the steps, and says what consumers must forget. That is no fix for the positions.
+**Options.** We built the second.
 
-**Still open.** After the operator has emptied the workers' folders, nothing that the cluster has knows of the lost epochs: it looks like any restart on new machines.
-So it would have to skip ahead at every such start, or on an option. A restore can do that because its cut has no predecessor, and its checkpoint is stored under the new epoch. In a running log each cut must follow the last, so it takes a change of the protocol and of the replay. That was not built.
+1. *Skip ahead, as a restore does.* A restore can because its cut has no predecessor, and its checkpoint is stored under the new epoch. In a running log each cut must follow the last, so it takes a change of the protocol and of the replay.
+2. *Run the lost epochs again, empty.* They are few, since the remedy applies only if the store has no later checkpoint.
 
-**Test.** `log-that-goes-back-reuses-positions.py` in `testing/known-bugs` is expected to fail. It can pass by luck.
+**Fix.** The remedy had emptied the workers' folders, which alone knew of the lost epochs. Now a worker's refusal names the last epoch that it has seen, and asks for `--accept-loss-through`.
+Up to that epoch no call or timer runs, and epochs follow each other as quickly as they may. A worker notes an epoch before it publishes its events.
 
-**Cost.** None, since only the guide has changed.
+**Still open** if the workers' folders are lost too, or are behind after a power cut. Nothing that the cluster has then knows of the lost epochs: it is the same, byte for byte, as one that lost nothing. So only the operator can name them.
+
+**Test.** `no_call_runs_in_an_epoch_that_the_log_has_lost`, which fails without the wait. In one run on real processes with the option, the lost events ended in epoch 133, the worker had seen 135, and new ones began in 137. `log-that-goes-back-reuses-positions.py` in `testing/known-bugs` removes the worker's folder, and is still expected to fail. It can pass by luck.
+
+**Cost.** One option, and a wait at that start.

@@ -82,6 +82,11 @@ impl Context {
         self.settings.accept_replay_through >= Some(epoch)
     }
 
+    /// Whether the next epoch's positions may have been given out before the log went back.
+    pub(super) fn repeats_lost_epochs(&self) -> bool {
+        self.history.last_epoch() < self.settings.accept_loss_through
+    }
+
     /// Whether a recovery takes the epoch's outputs, and does not replay it. Another version's must be
     /// checked first, against its types, which earlier releases recorded only with a checkpoint. They also need the
     /// operator's consent, of which a later cut of this version is proof.

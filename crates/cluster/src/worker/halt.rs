@@ -88,7 +88,8 @@ pub enum Halt {
     #[error(
         "the log is an old copy: it ends with epoch {logged}, but this worker has seen epoch {seen} \
          in it. Going on would undo calls that were answered. Put the newer log back. To go on \
-         without those calls, empty every worker's --data-dir"
+         without those calls, start every worker with `--accept-loss-through {seen}`, or with the highest \
+         epoch that another one names"
     )]
     ForgottenCuts { logged: Epoch, seen: Epoch },
 

@@ -131,3 +131,12 @@ fn another_version_repeats_a_reply_that_an_earlier_release_gave() {
     assert!(printed.contains("answers r1"), "{printed}");
     assert!(printed.contains("answers r1 = 1"), "the reply has changed");
 }
+
+#[test]
+fn no_call_runs_in_an_epoch_that_the_log_has_lost() {
+    let mut world = World::default();
+    let printed = run(&mut world, "start a b loss-through=40; view a b; run 10; call r1; run 500");
+    let (_, rest) = printed.split_once("answers r1 = 1, from epoch ").expect(&printed);
+    let epoch: u64 = rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap();
+    assert!(epoch > 40, "{printed}");
+}

@@ -5,7 +5,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [redo=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [standbys=] [state=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [redo=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [loss-through=] [standbys=] [state=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
@@ -77,6 +77,7 @@ impl Runner for World {
                     attached_output_bytes: arguments.lookup_parse("attached")?.unwrap_or(4000),
                     first_recorded_epoch: arguments.lookup_parse("record-from")?.unwrap_or(0),
                     accept_replay_through: arguments.lookup_parse("accept-through")?,
+                    accept_loss_through: arguments.lookup_parse("loss-through")?.unwrap_or(0),
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
                     unsaved_time: arguments

@@ -83,6 +83,10 @@ pub(crate) struct WorkerArgs {
     /// names. Replies can change only in epochs whose outputs an earlier release did not record
     #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]
     accept_replay_through: Option<u64>,
+    /// Go on with an older copy of the log, which lacks calls up to the epoch that the error names. Calls wait
+    /// until the epochs have passed that one, so that no position is used twice
+    #[arg(long, env = "EPOCHWRIGHT_ACCEPT_LOSS_THROUGH", value_name = "EPOCH")]
+    accept_loss_through: Option<u64>,
     #[command(flatten)]
     pub(super) security: SecurityArgs,
     #[command(flatten)]
@@ -97,6 +101,7 @@ impl WorkerArgs {
     pub(super) fn settings(&self) -> Settings {
         let mut settings =
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
+        settings.accept_loss_through = self.accept_loss_through.unwrap_or(0);
         settings.attached_output_bytes = epochwright_log::MAX_RECORD_BYTES / 2;
         settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
         settings.keeps_standbys = !self.no_standbys;

@@ -126,7 +126,8 @@ impl StoreWatch {
         let logged = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         let witness = self.witness;
         let is_behind_witness = || {
-            witness.epoch > logged && Witness::of(cx.history.log(), witness.epoch) == Some(witness)
+            witness.epoch > logged.max(cx.settings.accept_loss_through)
+                && Witness::of(cx.history.log(), witness.epoch) == Some(witness)
         };
         self.inspection = match (std::mem::take(&mut self.inspection), is_joining) {
             (Inspection::Unasked, _) | (Inspection::Postponed, true) => {

@@ -66,6 +66,7 @@ impl Admission {
     pub(super) fn takes_input(&self, cx: &Context, is_draining: bool) -> bool {
         !self.anyone_full
             && !self.differs_from_log
+            && !cx.repeats_lost_epochs()
             && !is_draining
             && (cx.history.checkpoint().is_some() || !cx.settings.awaits_first_checkpoint)
             && self.deferred <= MAX_DEFERRED

@@ -61,6 +61,7 @@ impl Running {
         // Empty epochs do not hurry the store, and a recovery may have to replay them on more workers.
         let is_screening = self.screening.needs_epoch(self.membership.epoch());
         if has_input
+            || (first && cx.repeats_lost_epochs())
             || self.streaming
             || self.opening.is_skipped()
             || (is_screening && !self.awaits_store)
@@ -158,7 +159,7 @@ impl Running {
         let decisions = cx.history.log().decisions().in_force(epoch);
         let mut cool_down = cx.history.log().decisions().cool_down(epoch, running_for);
         cool_down.postpones_retries |= now < self.admission.began;
-        cool_down.sheds_writers = !parts.has_log_space();
+        cool_down.sheds_writers = !parts.has_log_space() || cx.repeats_lost_epochs();
         cool_down.timers = self.screening.timer_screen(cx, running_for, takes_input);
         let starts_timers = starts_work && !self.screening.has_timers();
         let epoch_input = EpochInput {
