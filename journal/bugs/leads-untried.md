@@ -5,10 +5,8 @@ The last independent checks and reviews saw or suspected these. None is confirme
 | lead | from |
 |---|---|
 | Just after an older copy of a topic is put back, its keeper might trim new events before the loss is recorded. | reading |
-| With Pydantic's `extra="allow"`, a renamed member read as its default after an upgrade. | one run |
 | A client's `1.5e300` arrived under `Any` as another integer. In Rust, an untagged `Float(2.0)` might arrive as `Int(2)`. | one run; reading |
 | An export by another version might print its own defaults without an error, and going back skips the check of former shapes. | reading |
-| After a restored cluster has backed up, its original's follower might add one more backup. | reading |
 | A replica of the log that is killed at its start, between deleting its note and writing it again, should wait as in [H109](H109.md). | reading |
 | With listings of 15 s, a purge had not ended after a minute. | two runs |
 | One long `float` beside 20,000 long decimals brought back the `retry` of [B76](B76.md). | one run |
@@ -20,3 +18,9 @@ The last independent checks and reviews saw or suspected these. None is confirme
 | After a kill and a restart of `up`, a gateway kept exiting with status 1 about every 15 s, as it does if its port is in use. Its log was not kept. | one run |
 | fb3f8a36's `up` did not start within a minute on a folder that had crashed under this release. This release opened it whole. | one run |
 | The scrub compares the store's room with a whole object's size, not its mirror's, so it may add fewer mirrors than fit. | reading |
+
+Two have left this list:
+
+- A renamed member under Pydantic's `extra="allow"` is now [a change that must be declared](W149.md). We did not repeat that run.
+- After a restored cluster had backed up, its original's follower added one more backup, since a follower did not look at the newest one while it trusted its own last. It now does whenever another command has been at work.
+  The test is `a_follower_adds_no_backup_behind_one_of_a_restored_copy`. Two backups that begin at the same moment can still both succeed, and a restore then asks which one is meant.

@@ -170,9 +170,9 @@ async fn take(
     cluster: &Cluster,
     source: &Snapshots,
     backups: &Backups,
-    trust: Trust<'_>,
+    mut trust: Trust<'_>,
 ) -> anyhow::Result<(Backup, u64)> {
-    let newest = if let Trust::Previous(_) = trust { None } else { backups.newest().await? };
+    let mut newest = if let Trust::Previous(_) = trust { None } else { backups.newest().await? };
     let mut attempts = 0;
     let mut accepts_loss = matches!(trust, Trust::Previous(it) if !it.lost_objects().is_empty());
     loop {
@@ -198,6 +198,10 @@ async fn take(
         lease.release().await;
         attempts += 1;
         match taken {
+            // That may be this cluster's own backup, of a checkpoint after this one.
+            Err(BackupError::OtherHistory(_)) if matches!(trust, Trust::Previous(_)) => {
+                (trust, newest) = (Trust::Sizes, backups.newest().await?);
+            }
             Err(BackupError::Store(Error::Missing { object }))
                 if attempts < TUNING.backup.attempts =>
             {

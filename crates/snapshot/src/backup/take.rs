@@ -62,6 +62,8 @@ impl Backups {
         if let Trust::Previous(previous) = trust
             && (previous.point.secret != point.secret || !self.take_mark(previous).await?)
         {
+            // The caller has not looked at what another command has added.
+            self.newest().await?.map_or(Ok(()), |newest| newest.check_precedes(&point))?;
             trust = Trust::Sizes;
         }
         let mut partial = match trust {

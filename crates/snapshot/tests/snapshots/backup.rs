@@ -579,6 +579,17 @@ fn a_restored_cluster_is_ahead_of_every_backup_whatever_the_clock_says() {
 }
 
 #[test]
+fn a_follower_adds_no_backup_behind_one_of_a_restored_copy() {
+    let (original, mut copy, place) = (cluster_with(1, 0), cluster_with(1, 0), Place::default());
+    let previous = place.follow(&original, None, 0).unwrap();
+    copy.epoch += 1 << 40;
+    copy.checkpoint();
+    let (ahead, _) = place.take(&copy).unwrap();
+    let next = place.follow(&original, Some(&previous), 0).map(|it| it.name);
+    assert_eq!(next, Err(BackupError::OtherHistory(ahead.name)));
+}
+
+#[test]
 fn a_moment_finds_no_backup_among_those_of_a_time_that_stood_still() {
     let (mut cluster, place) = (cluster_with(1, 0), Place::default());
     for time in [10, 20, 20, 20, 90] {
