@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{
-    Application, Batch, CoolDown, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor, Outbox,
-    Partition, Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp,
+    Application, Batch, CoolDown, Disk, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor,
+    Outbox, Partition, Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp,
 };
 
 /// What a worker gives to timers in a busy cluster.
@@ -42,6 +42,8 @@ pub struct Lockstep {
     pub wants_opening: bool,
     /// Called just before each engine's step, so that a benchmark can leave out the exchange.
     pub before_step: fn(),
+    /// Before each step, all rows that can go to this disk do.
+    pub disk: Option<Arc<Disk>>,
 }
 
 impl Lockstep {
@@ -65,6 +67,7 @@ impl Lockstep {
             skips_openings: false,
             wants_opening: true,
             before_step: || {},
+            disk: None,
         }
     }
 
@@ -86,6 +89,7 @@ impl Lockstep {
         let mut outboxes: Vec<Outbox> = Vec::new();
         for (me, engine) in self.engines.iter_mut().enumerate() {
             let shards = (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect();
+            spill_all(engine, self.disk.as_ref());
             (self.before_step)();
             outboxes.push(engine.begin(EpochInput {
                 epoch: self.epoch,
@@ -114,6 +118,7 @@ impl Lockstep {
                 self.engines.iter_mut().zip(Inbox::of_each(sent)).enumerate()
             {
                 inbox.summary.time_stands_still = input.time_stands_still && input.replay.is_none();
+                spill_all(engine, self.disk.as_ref());
                 (self.before_step)();
                 match engine.step(inbox) {
                     Progress::Continue(outbox) => outboxes.push(outbox),
@@ -134,4 +139,12 @@ impl Lockstep {
         let partitions = self.engines.iter().flat_map(Engine::partitions);
         partitions.map(Partition::fingerprint).fold(0, u64::wrapping_add)
     }
+}
+
+fn spill_all(engine: &mut Engine, disk: Option<&Arc<Disk>>) {
+    let Some(disk) = disk else { return };
+    let next = |engine: &Engine| {
+        engine.partitions().find(|it| it.spillable_bytes() > 0).map(Partition::id)
+    };
+    while next(engine).is_some_and(|id| engine.spill(id, disk).is_ok()) {}
 }

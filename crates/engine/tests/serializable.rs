@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_engine::kind::{FIELD, MARKS};
-use epochwright_engine::testing::{Oracle, OwnedCall, RandomApplication, RandomHelpers, SeededRng};
+use epochwright_engine::testing::{
+    MemoryDevice, Oracle, OwnedCall, RandomApplication, RandomHelpers, SeededRng,
+};
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId,
+    Action, Answer, Application, Batch, BatchWriter, Disk, Engine, Epoch, EpochReport, GatewayId,
     Helpers, Input, Lockstep, Monitor, Partition, Placement, Position, QuarantineDecision, Reply,
     Request, RequestHash, Retention, Running, Secret, Stamp, Unmonitored, Writes,
 };
@@ -43,6 +45,9 @@ const SLOW: u64 = 600_000;
 /// so much lower.
 const UNOPENED: u64 = 1 << 20;
 
+/// In seeds with this bit, rows go to a disk before every step, and some writes to it fail.
+const ON_DISK: u64 = 1 << 21;
+
 /// A run of one random application, with everything that was logged and answered.
 struct History {
     application: Arc<dyn Application>,
@@ -55,6 +60,8 @@ struct History {
     summed: u64,
     /// The runs in epochs without an opening.
     unopened_runs: u64,
+    /// The live state that was on the disk at the end.
+    spilled_bytes: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -129,6 +136,7 @@ impl Monitor for HelpedMonitor {
 }
 
 fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Lockstep {
+    let (is_on_disk, seed) = (seed & ON_DISK != 0, seed & !ON_DISK);
     let rng = &mut SeededRng(seed);
     let mut cluster =
         Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
@@ -141,7 +149,19 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
         });
     let retention = Retention { is_eager_to_grant: seed >= ESCROW, ..Retention::default() };
     cluster.engines.iter_mut().for_each(|engine| engine.retain(retention));
+    cluster.disk = is_on_disk.then(unreliable_disk);
     cluster
+}
+
+fn unreliable_disk() -> Arc<Disk> {
+    let device = MemoryDevice::default();
+    device.lock().fails_one_write_in = 20;
+    Disk::new(device)
+}
+
+/// Each of the seeds, and every fourth again [on a disk](ON_DISK).
+fn also_on_disk(seeds: impl Iterator<Item = u64> + Clone) -> impl Iterator<Item = u64> {
+    seeds.clone().chain(seeds.step_by(4).map(|seed| seed | ON_DISK))
 }
 
 fn any_kind(seed: u64) -> RandomApplication {
@@ -156,6 +176,7 @@ fn any_kind(seed: u64) -> RandomApplication {
 }
 
 fn record(seed: u64, workers: u16) -> History {
+    let (on_disk, seed) = (seed & ON_DISK, seed & !ON_DISK);
     let (skips_openings, seed) = (seed >= UNOPENED, seed % UNOPENED);
     // Few large epochs leave no call deferred.
     let fewer = if skips_openings { 1 + seed % 8 } else { 1 };
@@ -192,10 +213,18 @@ fn record(seed: u64, workers: u16) -> History {
         _ => (Arc::new(RandomApplication::with_counters(seed)), 200),
     };
     let application: Arc<dyn Application> = random.clone();
-    let (mut cluster, rng) = (cluster(&application, workers, seed), &mut SeededRng(seed));
+    let (mut cluster, rng) = (cluster(&application, workers, seed | on_disk), &mut SeededRng(seed));
     cluster.skips_openings = skips_openings;
-    let (requests, epochs, fingerprint, summed, unopened_runs) = Default::default();
-    let mut history = History { application, requests, epochs, fingerprint, summed, unopened_runs };
+    let (requests, epochs, fingerprint, summed, unopened_runs, spilled_bytes) = Default::default();
+    let mut history = History {
+        application,
+        requests,
+        epochs,
+        fingerprint,
+        summed,
+        unopened_runs,
+        spilled_bytes,
+    };
     let (mut deferred, mut audited) = (0, false);
     while deferred > 0 || !audited {
         let first = history.requests.len();
@@ -245,6 +274,8 @@ fn record(seed: u64, workers: u16) -> History {
         assert!(cluster.epoch < 500, "seed {seed}: some transaction never finishes");
     }
     history.fingerprint = cluster.fingerprint();
+    let partitions = cluster.engines.iter().flat_map(Engine::partitions);
+    history.spilled_bytes = partitions.map(Partition::spilled_bytes).sum();
     history
 }
 
@@ -326,6 +357,22 @@ fn epochs_without_an_opening_give_the_serial_replies_and_the_usual_digest() {
         }
     }
     assert!(runs > 10_000 && summed > 100, "only {runs} such runs, and {summed} summed visits");
+}
+
+/// A replay has no disk, so it also shows that a disk changes no outcome.
+#[test]
+fn rows_on_a_disk_give_the_serial_replies_and_the_usual_digest() {
+    let kinds = [0, CONTENDED, COUNTING, DIVIDED, MAPS, DELETING, TINY, ESCROW, PURCHASES, PLACED];
+    for first in kinds.into_iter().chain([SLOW, UNOPENED, UNOPENED + PURCHASES]) {
+        let mut spilled_bytes = 0;
+        for seed in first..first + 42 {
+            let history = record(seed | ON_DISK, 1 + seed as u16 % 4);
+            check_against_oracle(&history, seed);
+            check_replay(&history, seed % UNOPENED, 3);
+            spilled_bytes += history.spilled_bytes;
+        }
+        assert!(spilled_bytes > 1000, "only {spilled_bytes} bytes on disk from seed {first} on");
+    }
 }
 
 fn check_replay(history: &History, seed: u64, workers: u16) {
@@ -529,6 +576,7 @@ impl Store {
             let mut partition = Partition::empty(id, Secret::PUBLIC);
             for (key, value) in entries.iter().filter(|(key, _)| wanted(key)) {
                 partition.restore(key, value).unwrap();
+                cluster.disk.iter().for_each(|disk| _ = partition.spill(disk));
             }
             cluster.engines[id as usize % 2].install(partition);
         }
@@ -538,12 +586,12 @@ impl Store {
 
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
-    for seed in (2000..2160)
+    let seeds = (2000..2160)
         .chain(DELETING + 700..DELETING + 860)
         .chain(MAPS + 800..MAPS + 960)
         .chain(PURCHASES + 500..PURCHASES + 580)
-        .chain(PLACED + 300..PLACED + 380)
-    {
+        .chain(PLACED + 300..PLACED + 380);
+    for seed in also_on_disk(seeds) {
         let history = record(seed, 3);
         let mut survivors = cluster(&history.application, 3, seed);
         let (mut announced, mut unannounced) = (Store::new(), Store::new());
@@ -574,7 +622,8 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
 fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     const BASE: Epoch = 2;
     let mut absent = 0;
-    for seed in (3000..3310).chain(DELETING + 800..DELETING + 960).chain(MAPS + 900..MAPS + 1060) {
+    let seeds = (3000..3310).chain(DELETING + 800..DELETING + 960).chain(MAPS + 900..MAPS + 1060);
+    for seed in also_on_disk(seeds) {
         let history = record(seed, 3);
         let (before, after) = history.epochs.split_at(BASE as usize);
         let (mut authors, mut base) = (cluster(&history.application, 3, seed), Store::new());
@@ -619,7 +668,8 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
 #[test]
 fn a_rewind_leaves_the_state_and_the_next_checkpoint_that_stopping_there_would() {
     const BASE: Epoch = 1;
-    for seed in (3200..3260).chain(DELETING + 900..DELETING + 930).chain(MAPS + 1000..MAPS + 1030) {
+    let seeds = (3200..3260).chain(DELETING + 900..DELETING + 930).chain(MAPS + 1000..MAPS + 1030);
+    for seed in also_on_disk(seeds) {
         let history = record(seed, 3);
         let accepted = BASE + seed % history.epochs.len() as Epoch;
         let [mut stopped, mut rewound] = [(); 2].map(|()| cluster(&history.application, 3, seed));

@@ -24,6 +24,7 @@ mod record_form;
 mod records;
 mod remainders;
 mod replies;
+pub(crate) mod spill;
 pub(crate) mod stream;
 mod table;
 mod timer_index;
@@ -147,7 +148,7 @@ impl State {
         self.partition(key.hash()).read(key)
     }
 
-    /// Prefetches the entities with these hashes into the CPU cache.
+    /// Prefetches the entities with these hashes into the CPU cache, or from the disk.
     pub(crate) fn warm(&self, hashes: impl Iterator<Item = u64>) {
         entities::warm(hashes.map(|hash| (&self.partition(hash).entities, hash)), false);
     }

@@ -3,10 +3,15 @@
 
 use std::sync::Arc;
 
+use super::record_form;
+use super::records::Record;
+use super::spill::MAX_ROW_BYTES;
+use super::spill::disk::DiskFull;
 use super::table::{Hashed, Table};
 use crate::Secret;
 use crate::model::key::EntityKey;
 use crate::model::row::{LargeFields, Row};
+use crate::tuning::TUNING;
 
 /// Half a cache line.
 struct Entity {
@@ -36,6 +41,14 @@ impl Entity {
     /// The length of the key and the small fields.
     fn small_bytes(&self) -> usize {
         self.bytes.len() - size_of::<u16>()
+    }
+
+    /// The same if it can go to the disk, and otherwise 0.
+    fn spillable_bytes(&self) -> usize {
+        let can_go = self.large.is_none()
+            && self.small_bytes() <= MAX_ROW_BYTES
+            && !record_form::has_entries(self.parts().1);
+        if can_go { self.small_bytes() } else { 0 }
     }
 }
 
@@ -68,16 +81,51 @@ impl LargeTotal {
 pub(super) struct Overflow {
     table: Table<Entity>,
     small_bytes: usize,
+    spillable_bytes: usize,
+    /// Selects the entities that go to the disk next.
+    turn: u32,
     pub(super) large: LargeTotal,
 }
 
 impl Overflow {
     pub(super) fn new(stagger: u32) -> Self {
-        Self { table: Table::new(stagger), small_bytes: 0, large: LargeTotal::default() }
+        let (table, large) = (Table::new(stagger), LargeTotal::default());
+        Self { table, small_bytes: 0, spillable_bytes: 0, turn: 0, large }
     }
 
     pub(super) fn live_bytes(&self) -> usize {
         self.small_bytes + self.large.bytes + self.large.entry_bytes
+    }
+
+    pub(super) fn spillable_bytes(&self) -> usize {
+        self.spillable_bytes
+    }
+
+    /// Removes about a page of entities if `take` takes them. They agree in their hashes' lowest bits, and so go to
+    /// few shards.
+    pub(super) fn spill(
+        &mut self,
+        take: impl FnOnce(&[Record]) -> Result<(), DiskFull>,
+    ) -> Result<(), DiskFull> {
+        let mask = (self.spillable_bytes / TUNING.state.page_bytes).next_power_of_two() as u32 - 1;
+        let spillable = |it: &&Entity| it.spillable_bytes() > 0;
+        let wait = |it: &Entity| it.hash.wrapping_sub(self.turn) & mask;
+        let in_turn = self.table.iter().filter(|it| wait(it) == 0).find(spillable);
+        let Some(first) = in_turn.or_else(|| self.table.iter().find(spillable)) else {
+            return Ok(());
+        };
+        let class = first.hash & mask;
+        let leaves = |it: &Entity| it.hash & mask == class && it.spillable_bytes() > 0;
+        let leaving = self.table.iter().filter(|it| leaves(it));
+        let (hashes, rows): (Vec<_>, Vec<_>) =
+            leaving.map(|it| (it.hash, Record { key: it.parts().0, small: it.parts().1 })).unzip();
+        take(&rows)?;
+        for hash in hashes {
+            let at = self.table.find(hash, leaves).expect("it was just seen");
+            self.remove_at(at);
+        }
+        self.turn = self.turn.wrapping_add(1);
+        Ok(())
     }
 
     pub(super) fn read(&self, key: &EntityKey) -> Option<Row> {
@@ -116,24 +164,33 @@ impl Overflow {
         let Some(at) = self.find(key) else {
             let (hash, mut large) = (key.hash() as u32, None);
             self.large.replace(&mut large, &row.large);
-            self.table.insert(Entity { hash, bytes: pack(), large });
+            let entity = Entity { hash, bytes: pack(), large };
+            self.spillable_bytes += entity.spillable_bytes();
+            self.table.insert(entity);
             return;
         };
         let entity = &mut self.table[at];
         self.small_bytes -= entity.small_bytes();
+        self.spillable_bytes -= entity.spillable_bytes();
         match &mut entity.bytes[length.len() + key.bytes().len()..] {
             small if small.len() == row.small.len() => small.copy_from_slice(&row.small),
             _ => entity.bytes = pack(),
         }
         self.large.replace(&mut entity.large, &row.large);
+        self.spillable_bytes += entity.spillable_bytes();
     }
 
     pub(super) fn remove(&mut self, key: &EntityKey) {
         if let Some(at) = self.find(key) {
-            self.small_bytes -= self.table[at].small_bytes();
-            self.large.replace(&mut self.table[at].large, &None);
-            self.table.remove(at);
+            self.remove_at(at);
         }
+    }
+
+    fn remove_at(&mut self, at: usize) {
+        self.small_bytes -= self.table[at].small_bytes();
+        self.spillable_bytes -= self.table[at].spillable_bytes();
+        self.large.replace(&mut self.table[at].large, &None);
+        self.table.remove(at);
     }
 
     pub(super) fn rows(&self, secret: Secret) -> impl Iterator<Item = (EntityKey, Row)> {

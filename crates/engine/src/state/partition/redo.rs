@@ -89,6 +89,18 @@ impl Partition {
         self.forget_recent_changes();
     }
 
+    /// Has the disk begin to fetch the rows that [`redo`](Self::redo) will need for this part.
+    pub(super) fn prefetch_part(&self, part: &[u8]) {
+        if self.spilled_bytes() == 0 || part.is_empty() {
+            return;
+        }
+        for record in read_part(part).1 {
+            if let Record::Row(key, _) = record {
+                self.entities.prefetch_spilled(self.entities.key(key).hash());
+            }
+        }
+    }
+
     fn redo_large(&mut self, key: &[u8], value: Option<&[u8]>) {
         let (key, field) =
             split_field_key(&self.entities.secret, &key[1..]).expect("a field's key");

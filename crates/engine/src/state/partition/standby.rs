@@ -1,8 +1,10 @@
 //! A partition outside any engine, which follows the epochs that its owner runs.
 
+use std::sync::Arc;
+
 use super::Partition;
 use crate::model::large::ValueCache;
-use crate::{Changes, Epoch, PartitionId, Unpublished};
+use crate::{Changes, Disk, DiskFull, Epoch, PartitionId, Unpublished};
 
 /// A replica of a partition, as of some accepted epoch.
 ///
@@ -57,6 +59,16 @@ impl Standby {
 
     pub fn partition(&self) -> &Partition {
         &self.partition
+    }
+
+    /// As [`Partition::spill`].
+    pub fn spill(&mut self, disk: &Arc<Disk>) -> Result<(), DiskFull> {
+        self.partition.spill(disk)
+    }
+
+    /// Has the disk begin to fetch the rows that a later [`redo`](Self::redo) of this part will need.
+    pub fn prefetch(&self, part: &[u8]) {
+        self.partition.prefetch_part(part);
     }
 
     /// Takes it through the epochs that wrote `parts` of their [`Writes`](crate::Writes), in order.

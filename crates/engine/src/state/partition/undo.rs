@@ -61,7 +61,7 @@ impl Undo {
 impl Partition {
     /// Prepares the partition for an engine, in a cluster with this number of partitions.
     pub(in crate::state) fn begin(&mut self, partitions: usize, checkpoint: Epoch) {
-        self.entities.index_loaded();
+        self.entities.end_load();
         self.marks.index_loaded();
         self.ids.share_among(partitions);
         self.begin_undo(checkpoint, 0);

@@ -6,16 +6,22 @@
 //! however big the partition is. When it shrinks, pages are merged again in the reverse order.
 //!
 //! An entity that is too big for a record, or has large fields, is kept in the
-//! [overflow](super::overflow) table. No entity is in both places.
+//! [overflow](super::overflow) table. When memory is short, entities [move to the disk](spilling). No entity is in
+//! two places.
 
+mod spilling;
+
+use std::borrow::Cow;
 use std::hint::select_unpredictable;
 
 use smallvec::SmallVec;
 
+use self::spilling::Load;
 use super::overflow::{LargeTotal, Overflow};
 use super::packed_page::PackedPage;
 use super::record_form;
 use super::records::{Record, Records};
+use super::spill::Spilled;
 use crate::model::key::{EntityKey, entity_hash};
 use crate::model::map::TreeBuilder;
 use crate::model::prefetch::{prefetch, prefetch_entry};
@@ -29,6 +35,11 @@ pub(super) struct Entities {
     pages: Vec<PackedPage>,
     packed_bytes: usize,
     overflow: Overflow,
+    /// Once any entity has gone to the disk.
+    spilled: Option<Box<Spilled>>,
+    /// The last page that went there.
+    spilled_page: usize,
+    load: Option<Box<Load>>,
     /// Loaded entities, which cannot be found by key until [`index_loaded`](Self::index_loaded) is
     /// called.
     unindexed: Records,
@@ -43,6 +54,9 @@ impl Entities {
             pages: vec![PackedPage::default()],
             packed_bytes: 0,
             overflow: Overflow::new(stagger),
+            spilled: None,
+            spilled_page: 0,
+            load: None,
             unindexed: Records::default(),
             loading_map: None,
         }
@@ -55,7 +69,10 @@ impl Entities {
 
     /// The length of all keys and fields.
     pub(super) fn live_bytes(&self) -> usize {
-        self.packed_bytes + self.overflow.live_bytes() + self.unindexed.live_bytes()
+        self.packed_bytes
+            + self.overflow.live_bytes()
+            + self.unindexed.live_bytes()
+            + self.spilled_bytes()
     }
 
     pub(super) fn large_total(&self) -> LargeTotal {
@@ -65,7 +82,7 @@ impl Entities {
     pub(super) fn read(&self, key: &EntityKey) -> Row {
         match self.page(key.hash()).get(key.hash(), key.bytes()) {
             Some(fields) => record_form::decode(fields),
-            None => self.overflow.read(key).unwrap_or_default(),
+            None => self.overflow.read(key).or_else(|| self.read_spilled(key)).unwrap_or_default(),
         }
     }
 
@@ -77,7 +94,13 @@ impl Entities {
                 return *row = record_form::decode(fields);
             }
             Some(small) => (small, None),
-            None => self.overflow.fields(key).unwrap_or_default(),
+            None => match self.overflow.fields(key) {
+                Some(fields) => fields,
+                None => match self.read_spilled(key) {
+                    Some(found) => return *row = found,
+                    None => Default::default(),
+                },
+            },
         };
         row.small.clear();
         row.small.extend_from_slice(small);
@@ -86,9 +109,9 @@ impl Entities {
     /// The entities with this hash, in order of key. There are almost never two.
     pub(super) fn with_hash(&self, hash: u64) -> SmallVec<[(EntityKey, Row); 1]> {
         let mut found = SmallVec::<[_; 1]>::new();
-        self.page(hash).visit_hash(hash, |Record { key, small }| {
-            found.push((self.key(key), record_form::decode(small)));
-        });
+        let mut add = |record: Record| found.push(self.decode(record));
+        self.page(hash).visit_hash(hash, &mut add);
+        self.spilled.iter().for_each(|spilled| spilled.visit_hash(hash, &mut add));
         self.overflow.visit_hash(hash, |key, row| found.push((self.key(key), row)));
         found.retain(|(key, _)| key.hash() == hash);
         found.sort_unstable_by(|a, b| a.0.bytes().cmp(b.0.bytes()));
@@ -96,6 +119,14 @@ impl Entities {
     }
 
     pub(super) fn write(&mut self, key: &EntityKey, row: &Row) {
+        if self.spilled.is_some() {
+            self.bring_back(key);
+        }
+        self.write_in_memory(key, row);
+    }
+
+    /// The disk must not have this entity.
+    fn write_in_memory(&mut self, key: &EntityKey, row: &Row) {
         let (hash, at) = (key.hash(), page_for(key.hash(), self.pages.len()));
         let page = &mut self.pages[at];
         self.packed_bytes -= page.records().live_bytes();
@@ -134,8 +165,9 @@ impl Entities {
         let is_plain = !small.is_empty() && !record_form::has_entries(small);
         match Record::new(key, small).filter(|_| self.packed_bytes == 0 && is_plain) {
             Some(record) => _ = self.unindexed.push(record),
-            None => self.write(&self.key(key), &Row::of_small(small)),
+            None => self.write_in_memory(&self.key(key), &Row::of_small(small)),
         }
+        self.note_loaded(key.len() + small.len());
     }
 
     /// Adds an entry. The entries of one map come together and in order, so its tree is built at once.
@@ -185,19 +217,26 @@ impl Entities {
     pub(super) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
         assert!(self.loading_map.is_none(), "a partition was read in the middle of a load");
         let records = self.pages.iter().map(PackedPage::records).chain([&self.unindexed]);
-        let row = |(_, Record { key, small })| (self.key(key), record_form::decode(small));
-        records.flat_map(Records::iter).map(row).chain(self.overflow.rows(self.secret))
+        let packed = records.flat_map(Records::iter).map(|(_, record)| self.decode(record));
+        let spilled = self.spilled.iter().flat_map(|it| it.rows()).map(|it| self.decode(it.get()));
+        packed.chain(self.overflow.rows(self.secret)).chain(spilled)
     }
 
     /// The stored keys, in no order that a replay would repeat.
-    pub(super) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+    pub(super) fn keys(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
         let records = self.pages.iter().flat_map(|page| page.records().iter());
-        records.map(|(_, record)| record.key).chain(self.overflow.keys())
+        let in_memory = records.map(|(_, record)| record.key).chain(self.overflow.keys());
+        let spilled = self.spilled.iter().flat_map(|it| it.rows());
+        in_memory.map(Cow::Borrowed).chain(spilled.map(|it| it.get().key.to_vec().into()))
     }
 
     pub(super) fn fingerprint(&self) -> u64 {
         let digests = self.rows().map(|(key, row)| row.digest(&Row::default(), key.hash()));
         digests.fold(0, u64::wrapping_add)
+    }
+
+    fn decode(&self, Record { key, small }: Record) -> (EntityKey, Row) {
+        (self.key(key), record_form::decode(small))
     }
 
     fn page(&self, hash: u64) -> &PackedPage {
@@ -206,7 +245,7 @@ impl Entities {
 
     fn split(&mut self) {
         let count = self.pages.len() + 1;
-        let old = self.pages.len() - count.next_power_of_two() / 2;
+        let old = page_to_split(self.pages.len());
         let mut halves: [(Records, Vec<u64>); 2] = Default::default();
         std::mem::take(&mut self.pages[old]).into_records().drain(|record| {
             let hash = entity_hash(&self.secret, record.key);
@@ -222,7 +261,7 @@ impl Entities {
     /// Undoes the last split.
     fn merge(&mut self) {
         let last = self.pages.len() - 1;
-        let into = last - self.pages.len().next_power_of_two() / 2;
+        let into = page_to_split(last);
         let (mut records, mut hashes) = (Records::default(), Vec::new());
         for at in [into, last] {
             std::mem::take(&mut self.pages[at]).into_records().drain(|record| {
@@ -237,8 +276,9 @@ impl Entities {
 
 /// Prefetches entities into the CPU cache. If they `are_written`, it also prefetches the place for
 /// a new or resized record. Finding an entity takes three dependent memory reads, and these short
-/// loops let the reads for many entities overlap.
+/// loops let the reads for many entities overlap. So do those from the disk, which begin here.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>, are_written: bool) {
+    let wanted = wanted.inspect(|(all, hash)| all.prefetch_spilled(*hash));
     let wanted = wanted.map(|(all, hash)| (all.page(hash), &all.overflow, hash));
     let wanted = SmallVec::<[_; TUNING.state.prefetch_batch]>::from_iter(
         wanted.inspect(|it| prefetch(it.0)),
@@ -257,7 +297,12 @@ pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>, are_wr
     }
 }
 
-fn page_for(hash: u64, pages: usize) -> usize {
+/// Which of so many pages gives half of its entities to the next new one.
+pub(super) fn page_to_split(pages: usize) -> usize {
+    pages - (pages + 1).next_power_of_two() / 2
+}
+
+pub(super) fn page_for(hash: u64, pages: usize) -> usize {
     let span = pages.next_power_of_two();
     let at = hash as usize & (span - 1);
     select_unpredictable(at < pages, at, at & !(span / 2))
@@ -270,9 +315,9 @@ mod tests {
     use super::*;
     use crate::testing::SeededRng;
 
-    fn assert_holds(entities: &Entities, model: &BTreeMap<Vec<u8>, Row>) {
+    pub(super) fn assert_holds(entities: &Entities, model: &BTreeMap<Vec<u8>, Row>) {
         let rows = Vec::from_iter(entities.rows().map(|(key, row)| (key.bytes().to_vec(), row)));
-        assert_eq!(rows.len(), model.len());
+        assert_eq!((rows.len(), entities.keys().count()), (model.len(), model.len()));
         assert!(BTreeMap::from_iter(rows) == *model);
         assert!(model.iter().all(|(key, row)| entities.read(&entities.key(key)) == *row));
         let bytes = model.iter().map(|(key, row)| key.len() + row.bytes());
