@@ -1,0 +1,69 @@
+# Rows on the local disk
+
+## The problem
+
+Only fields of over 255 bytes [could leave memory](larger-than-memory.md). Six workers of 1 GiB refused every call at 30M rows of 100 bytes, and had
+dropped their standbys long before. Three workers at 70% of their limit answered nothing once one was killed, since a view needs all its partitions in memory.
+
+The aim is 100M such rows on those six workers, with standbys. With its fields' headers a row is 134 bytes, so a worker holds 33M rows and 4.5 GB, or 40M
+after a failure. It has 320 MiB for state. **That is 8 bytes a row, for the index and the cache together.** The commit rule and the stored formats must
+not change, there must be no setting, and a sale whose rows fit may cost at most 3% more.
+
+## Wait for a row, or defer its call?
+
+A call that misses a large value is deferred, because its row stays and says what is missing. That does not carry over. A missing row looks like an entity that does
+not exist. An epoch's output is a patch to the old row, so standbys, recoveries and rollbacks need cold rows too, and none of them can defer. And what is
+cached differs between workers, so each deferral would have to be logged.
+
+So **a read waits for the disk**, behind `Entities`, and nothing above that knows. The price is that a slow disk delays a step.
+
+## A library, or our own pages?
+
+These were weighed by their documents and by arithmetic. Only the last was built, so no library's speed was measured.
+
+| | memory for a cold row | a read | against it |
+|---|---|---|---|
+| `foyer`, an entry for each row | an entry of its index, tens of bytes | 4 KB | The index alone is several times the worker's memory. |
+| `foyer`, an entry for each block | ours, below | 4 KB | It is a cache, and may drop any entry. A dropped block costs us a whole partition's load. Reads are asynchronous. All the hard parts would still be ours. |
+| `fjall`, or RocksDB | about 2 bytes, for filters and block indexes | 4 KB | One tree for all partitions makes dropping one a mass of deletions, and a tree for each makes hundreds of write buffers. It has a journal that we do not need, and threads, so the simulator could not run it. `fjall` refuses all writes after one has failed, and a full disk must be survivable. |
+| `redb`, LMDB | none | a page for each level not cached | Rows arrive in order of hash, so each write dirties a page of its own. |
+| whole packed pages | none | 128 KB | Under random reads a miss moves a thousand rows to use one. Each new key is a miss. |
+| pages as one sorted run each, rewritten when they leave | 2.5 bytes | 4 KB | With a twentieth of the rows in memory, each row that leaves rewrites ten to twenty. |
+| **pages as immutable runs, with a tag for each row** | 2.5 bytes | 4 KB | About 500 lines of our own. |
+
+`fjall` is the serious rival, and would bring ordered keys, which maps need. What decided against it is that our problem is much smaller than the one it solves.
+Nothing is recovered. Nothing needs a version. And a write nearly always follows a read of the same row, so we know where the old copy is, and can strike it out in memory.
+That removes tombstones, shadowing and sequence numbers, which are most of a log-structured tree. What is left runs in the simulator as it does in production.
+
+## The design
+
+- **A row is in exactly one place:** a packed page, the overflow table, or a *run* on the disk. A run is a list of 4 KB blocks in order of hash.
+- Memory keeps a 16-bit *tag* for each row of a run, and each block's first hash and checksum. Clearing a tag removes the row. A new key matches a tag in
+  about one of 2,000 runs, so creating an entity reads nothing.
+- A partition's runs belong to *shards* of about 512 KB, which split as pages do. A shard with over eight runs, or a third of dead rows, is merged.
+- **Pages leave whole and in turn,** from whichever partition has most in memory. A row that is read comes back. So a hot row costs one read for each turnover
+  of the cache, and the path of a row in memory keeps no note of its use. Rows that were only read are written again, which is the price of having one place.
+- **Prefetch.** The engine already names a step's keys in batches of 64, to warm the CPU's cache. Those calls now also start the disk's reads. A standby starts
+  them when a part arrives, up to 20 ms before it is applied.
+- **Loads** write to the disk on their own threads, once all loads together exceed the memory that is left. So a survivor can take any partitions.
+- **Standbys** are judged by what must stay in memory, so they are kept, and a failover stays a promotion.
+- The node's device is one file without a name in `--data-dir`, used through the kernel's cache. `posix_fadvise` gives parallel reads, and
+  write-back gives asynchronous writes, with no thread of ours. A folder on `tmpfs` is not used.
+
+| the disk is | what happens |
+|---|---|
+| absent | All is as before. |
+| full, or fails a write | New runs are written before old ones are dropped, so the rows stay where they were. For a minute standbys are judged by their whole size, and those that do not fit go, which frees the disk too. Then the old guard on memory applies. The file leaves an eighth of its file system free. |
+| wrong: bad bytes, a lost or misplaced write, a failed read | The checksum is in memory, so even an intact old block is noticed. The read is tried once more. Then the worker restarts, without blaming the running call, and the standbys take over. A read cannot return an error, since it may be in the middle of a rollback. |
+| slow | The engine's thread waits, so the machine is late for its steps, which is what handovers go by. |
+
+### What is designed, and not built
+
+- **Purges.** A dead row's bytes stay in its run until a merge, and in free blocks until they are used again. Give each run a random key that only memory has, and encrypt its
+  blocks. Dropping a run then erases it, also on a disk whose process has died. A purge has each worker merge every shard that has dead rows, in the spiller's turns, and
+  waits for a count in their heartbeats. Standbys and spares must answer too.
+- **Sorted maps.** A tree's leaves are immutable and shared, and its inner nodes know their lengths. So a leaf can be a cell that holds either its entries or
+  a block's address and checksum, on the same `Disk`. Comparing by shared nodes then still works. Indexes and the timers' entries are maps, and follow.
+- **The index of timers** is in pages by time. Those far from the front can be blocks in the same way.
+- **Rows with large values** stay in memory, at 320 bytes for each value, because a value's identity is a cell in its row. One whose values are all absent could leave with their IDs.
+- **Cold values** may be dropped at any time, so for them `foyer` fits.
