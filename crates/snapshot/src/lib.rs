@@ -121,6 +121,7 @@ pub struct Snapshots {
     scrub_queue: Arc<Mutex<scrub::Queue>>,
     unsalted: unsalted::Unsalted,
     is_recovering: bool,
+    disk: Option<Arc<epochwright_engine::Disk>>,
 }
 
 impl Snapshots {
@@ -136,6 +137,7 @@ impl Snapshots {
             scrub_queue,
             unsalted,
             is_recovering: false,
+            disk: None,
         }
     }
 

@@ -6,11 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::expiry::Second;
-use epochwright_engine::{ExpiringHash, IdHash, Malformed, Partition, PartitionId, Secret, kind};
+use epochwright_engine::{
+    Disk, ExpiringHash, IdHash, Malformed, Partition, PartitionId, Secret, kind,
+};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
@@ -26,6 +29,9 @@ pub trait Sink: Send + 'static {
     const TAKES_REPLIES: bool = false;
 
     fn empty(id: PartitionId, secret: Secret) -> Self;
+
+    /// Offers it a place for rows that do not fit in memory, before any entry.
+    fn load_onto(&mut self, _disk: Arc<Disk>) {}
 
     /// Takes one live entry. Each key comes once, in ascending order.
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed>;
@@ -46,6 +52,10 @@ impl Sink for Partition {
         Partition::empty(id, secret)
     }
 
+    fn load_onto(&mut self, disk: Arc<Disk>) {
+        Partition::load_onto(self, disk);
+    }
+
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
         Partition::restore(self, key, value)
     }
@@ -64,6 +74,11 @@ impl Sink for Partition {
 }
 
 impl Snapshots {
+    /// The same snapshots, whose loads put rows on this disk when memory has no room.
+    pub fn loading_onto(self, disk: Option<Arc<Disk>>) -> Self {
+        Self { disk, ..self }
+    }
+
     /// Returns `partitions` as they were at an announced checkpoint, in the order given.
     pub async fn load<S: Sink>(
         &self,
@@ -179,6 +194,9 @@ impl Snapshots {
 
         let mut sinks: BTreeMap<_, _> =
             group.iter().map(|(id, _)| (*id, S::empty(*id, secret))).collect();
+        if let Some(disk) = &self.disk {
+            sinks.values_mut().for_each(|sink| sink.load_onto(Arc::clone(disk)));
+        }
         let mut next = batches.try_next().await?;
         while let Some(batch) = next {
             let mut shares: BTreeMap<PartitionId, Vec<Slice>> = BTreeMap::new();

@@ -4,9 +4,10 @@
 //! All other state belongs to one role. A function that needs another role's state takes it as an argument.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_engine::{Engine, Epoch, SchemaHistory};
+use epochwright_engine::{Disk, Engine, Epoch, SchemaHistory};
 
 use super::checkpoint::history::History;
 use super::checkpoint::keeper::Keeper;
@@ -35,6 +36,8 @@ pub(super) struct Context {
     pub(super) now: Now,
     pub(super) history: History,
     pub(super) engine: Engine,
+    /// For the rows that do not fit in memory.
+    pub(super) disk: Option<Arc<Disk>>,
     pub(super) keeper: Keeper,
     /// Handovers are likely, and the cache of large values had room at the last checkpoint.
     pub(super) standbys_keep_values: bool,
@@ -53,6 +56,7 @@ impl Context {
             now: Now::default(),
             history: History::default(),
             engine,
+            disk: None,
             keeper: Keeper::default(),
             standbys_keep_values: false,
             effects,

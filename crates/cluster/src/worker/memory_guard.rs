@@ -5,6 +5,9 @@
 //! calculated, because the process's size shrinks late or never when a value is dropped. The
 //! measured size is a second line of defence.
 //!
+//! A worker with a disk [moves rows there](super::spiller) first. Only what must stay in memory then counts against
+//! its standbys.
+//!
 //! If the worker died, its partitions would go to the others, which would then die too. So as the
 //! process nears its limit, the worker first drops its standbys and every value that is not in use, and
 //! then makes every worker refuse new calls. If memory still grows, for example because a view gives it
@@ -18,6 +21,7 @@ use std::time::Duration;
 use epochwright_engine::Partition;
 
 use super::replicas::{Allowance, Replicas};
+use super::spiller::Spiller;
 use super::{Context, Effect, Observation, Wake};
 
 /// Standbys that did not fit wait this many times as long as a load, since they are not urgent and
@@ -25,7 +29,7 @@ use super::{Context, Effect, Observation, Wake};
 const PAUSE_FACTOR: u32 = 6;
 /// Large values get at least this fraction of the memory for state, however large the rows are,
 /// so that calls can still read them.
-const MIN_VALUE_DIVISOR: usize = 8;
+pub(super) const MIN_VALUE_DIVISOR: usize = 8;
 
 /// How near the process is to its memory limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +47,7 @@ pub enum Pressure {
 #[derive(Default)]
 pub(super) struct MemoryGuard {
     pub(super) pressure: Pressure,
+    spiller: Spiller,
     /// The memory that the partitions outside the engine take.
     standby_bytes: usize,
     /// Cancelling a load frees memory, which does not mean that the load would now fit. So loads
@@ -106,10 +111,20 @@ impl MemoryGuard {
         }
         let loads = self.loads_paused_until.is_none();
         let heirs = loads && !self.is_intent_too_large(replicas);
-        replicas
-            .allow(cx, Allowance { loads, heirs, standbys: self.standbys_paused_until.is_none() });
+        let (standbys, disk) = (self.standbys_paused_until.is_none(), self.spiller.has_room(cx));
+        replicas.allow(cx, Allowance { loads, heirs, standbys, disk });
         self.standby_bytes = replicas.bytes();
         self.loads_paused_until
+    }
+
+    /// Moves some of the rows that exceed their memory limit to the disk.
+    pub(super) fn spill_rows(
+        &mut self,
+        cx: &mut Context,
+        replicas: &mut Replicas,
+        is_idle: bool,
+    ) -> Wake {
+        self.spiller.advance(cx, replicas, self.pressure, is_idle)
     }
 
     /// The memory that droppable large values may use.

@@ -40,6 +40,7 @@ mod peer_message;
 mod reactions;
 mod recovery;
 mod replicas;
+mod spiller;
 
 use std::time::Duration;
 
@@ -151,6 +152,11 @@ impl Worker {
         }
     }
 
+    /// Gives it a place for the rows that do not fit in memory, before any event. Its loads should use that too.
+    pub fn use_disk(&mut self, disk: std::sync::Arc<epochwright_engine::Disk>) {
+        self.context.disk = Some(disk);
+    }
+
     /// Takes note of an event. The work that follows from it is left to `advance`.
     pub fn handle(&mut self, now: Now, event: Event) {
         self.context.now = now;
@@ -172,10 +178,12 @@ impl Worker {
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
         self.phase = phase;
         // Frames and replies leave first, and standbys get the time that is left.
-        if self.context.effects.is_empty() && wake.is_none_or(|wake| wake > now.elapsed) {
+        let is_idle = self.context.effects.is_empty() && wake.is_none_or(|wake| wake > now.elapsed);
+        if is_idle {
             self.replicas.follow(&mut self.context, &mut self.carryover.meter, true);
         }
-        let wake = [wake, retry, self.replicas.wake(now.elapsed), self.manage_values()]
+        let spilling = self.memory_guard.spill_rows(&mut self.context, &mut self.replicas, is_idle);
+        let wake = [wake, retry, spilling, self.replicas.wake(now.elapsed), self.manage_values()]
             .into_iter()
             .flatten()
             .min();

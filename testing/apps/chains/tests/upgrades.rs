@@ -29,6 +29,7 @@ impl Cluster {
             skips_openings: false,
             wants_opening: true,
             before_step: || {},
+            disk: None,
         };
         let mut cluster = Self {
             engines,

@@ -63,7 +63,9 @@ impl Replicas {
         };
         let Some(role) = due().map(|(_, replica)| replica.role).min() else { return };
         let room = cx.settings.load_bytes / BATCH_DIVISOR;
-        let count = self.usual_bytes(cx).map_or(1, |bytes| (room / bytes.max(1)).max(1));
+        let count = self
+            .usual_bytes(cx, |it| it.fixed_bytes() + it.spilled_bytes())
+            .map_or(1, |bytes| (room / bytes.max(1)).max(1));
         let batch = due().filter(|(_, it)| it.role == role).map(|(id, _)| *id).take(count);
         let rate = if role.is_planned() { MOVE_RATE } else { STANDBY_RATE };
         self.load(cx, batch.collect(), Some(rate));

@@ -28,10 +28,11 @@ mod sweep;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Partition, PartitionId, Standby};
+use epochwright_engine::{Disk, DiskFull, Epoch, Partition, PartitionId, Standby};
 
 use self::checks::Checks;
 use self::loads::Loads;
@@ -260,6 +261,14 @@ impl Replicas {
 
     pub(super) fn partitions(&self) -> impl Iterator<Item = &Partition> {
         self.all.values().filter_map(Replica::standby).map(Standby::partition)
+    }
+
+    /// As [`Partition::spill`], for one that it holds.
+    pub(super) fn spill(&mut self, id: PartitionId, disk: &Arc<Disk>) -> Result<(), DiskFull> {
+        match self.all.get_mut(&id).map(|replica| &mut replica.contents) {
+            Some(Contents::Held(standby)) => standby.spill(disk),
+            _ => panic!("partition {id} is not held"),
+        }
     }
 
     /// Whether it could promote this partition without the store.

@@ -128,6 +128,7 @@ impl Replica {
     /// Takes what the partition's owner in `view` wrote in `epoch`.
     pub(super) fn add(&mut self, epoch: Epoch, view: ViewNumber, part: Bytes) {
         if epoch > self.reach {
+            self.standby().inspect(|standby| standby.prefetch(&part));
             match self.find((epoch, view)) {
                 Ok(at) => self.parts[at].1 = part,
                 Err(at) => self.parts.insert(at, ((epoch, view), part)),

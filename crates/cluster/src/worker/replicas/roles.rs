@@ -27,11 +27,13 @@ pub(crate) struct Allowance {
     pub(crate) loads: bool,
     pub(crate) heirs: bool,
     pub(crate) standbys: bool,
+    /// Rows can go to the disk.
+    pub(crate) disk: bool,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { loads: true, heirs: true, standbys: true }
+        Self { loads: true, heirs: true, standbys: true, disk: false }
     }
 }
 
@@ -124,11 +126,12 @@ impl Replicas {
         self.too_large.retain(|_, (_, until)| *until > cx.now.elapsed);
         let known = |id: &PartitionId| self.too_large.get(id).map(|(bytes, _)| *bytes);
         standbys.sort_by_key(|id| (is_third_copy(*id), held(id).is_none(), known(id)));
-        let (usual, limit) = (self.usual_bytes(cx).unwrap_or(0), cx.settings.state_bytes);
-        let bytes =
-            |id: &PartitionId| held(id).map(Partition::fixed_bytes).or(known(id)).unwrap_or(usual);
+        let needed =
+            if self.allowance.disk { Partition::least_bytes } else { Partition::fixed_bytes };
+        let (usual, limit) = (self.usual_bytes(cx, needed).unwrap_or(0), cx.settings.state_bytes);
+        let bytes = |id: &PartitionId| held(id).map(needed).or(known(id)).unwrap_or(usual);
         let mut used: usize =
-            cx.engine.partitions().map(Partition::fixed_bytes).chain(roles.keys().map(bytes)).sum();
+            cx.engine.partitions().map(needed).chain(roles.keys().map(bytes)).sum();
         let mut has_room = cx.settings.keeps_standbys && self.allowance.standbys && can_follow;
         let mut fits = |id: PartitionId| {
             let headroom = held(&id).map_or(limit / HEADROOM_DIVISOR, |_| 0);
@@ -157,9 +160,9 @@ impl Replicas {
     }
 
     /// The memory that a partition takes on average once it is loaded, if this worker holds any.
-    pub(super) fn usual_bytes(&self, cx: &Context) -> Option<usize> {
+    pub(super) fn usual_bytes(&self, cx: &Context, each: fn(&Partition) -> usize) -> Option<usize> {
         let held = || cx.engine.partitions().chain(self.partitions());
-        let bytes: usize = held().map(|it| it.fixed_bytes() - it.reply_bytes()).sum();
+        let bytes: usize = held().map(|it| each(it) - it.reply_bytes()).sum();
         bytes.checked_div(held().count())
     }
 }
