@@ -25,6 +25,7 @@ mod coordinator;
 mod deletions;
 #[cfg(test)]
 mod detection;
+mod disks;
 mod drops;
 mod erasures;
 mod events;
@@ -75,6 +76,7 @@ pub use crate::additions::additions;
 pub use crate::bursts::bursts;
 pub use crate::census::{Census, census};
 pub use crate::deletions::deletions;
+pub use crate::disks::disks;
 pub use crate::erasures::erasures;
 pub use crate::events::events;
 pub use crate::fickle::fickle;

@@ -109,6 +109,9 @@ struct Kind {
     /// Run functions in helpers, where they seem slow at random. `--mixed` leaves this out too
     #[arg(long)]
     slow: bool,
+    /// Keep rows on local disks, which fill and return wrong bytes. `--mixed` leaves this out too
+    #[arg(long)]
+    disks: bool,
     /// Add actions, with runners that die and freeze. `--mixed` leaves this out too
     #[arg(long)]
     actions: bool,
@@ -148,6 +151,7 @@ impl Kind {
             Self { fickle: true, .. } => epochwright_sim::fickle,
             Self { streams: true, .. } => epochwright_sim::streams,
             Self { slow: true, .. } => epochwright_sim::slow,
+            Self { disks: true, .. } => epochwright_sim::disks,
             Self { bursts: true, .. } => epochwright_sim::bursts,
             Self { actions: true, .. } => epochwright_sim::actions,
             Self { jobs: true, .. } => epochwright_sim::jobs,

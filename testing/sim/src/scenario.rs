@@ -41,6 +41,8 @@ pub(crate) struct RunConfig {
     pub(crate) streams: usize,
     /// See [`slow`](mod@crate::slow).
     pub(crate) has_helpers: bool,
+    /// See [`disks`](mod@crate::disks).
+    pub(crate) has_disks: bool,
     pub(crate) latency: Duration,
     pub(crate) log_latency: Duration,
     pub(crate) store_latency: Duration,
@@ -139,6 +141,7 @@ impl RunConfig {
             strays_one_in: 8,
             streams: 0,
             has_helpers: false,
+            has_disks: false,
             has_additions: false,
             extension: None,
             has_room: false,

@@ -71,8 +71,10 @@ impl Driver {
         if world.config.has_full_workers && world.one_in(3) {
             settings.state_bytes = 0;
         }
+        let mut worker = Worker::new(identity, settings, engine, progress);
+        process.disk.iter().for_each(|(disk, _)| worker.use_disk(Arc::clone(disk)));
         Self {
-            worker: Worker::new(identity, settings, engine, progress),
+            worker,
             application,
             helpers,
             links: Links::default(),
@@ -94,7 +96,9 @@ impl Driver {
             let times = Arc::clone(&process.coordinator_times.borrow());
             self.worker.handle(self.host.now(), Event::CoordinatorTimes(times));
             let was_running = self.worker.condition().activity == Activity::Running;
-            let wake = match self.worker.advance(self.host.now()) {
+            let advance = || self.worker.advance(self.host.now());
+            let Some(advanced) = world.unless_disk_is_lost(&process, advance) else { return };
+            let wake = match advanced {
                 Ok(wake) => wake,
                 Err(halt) if halt.is_refusal() => {
                     return refuse(&world, &process, self.worker.condition().view, &halt);
@@ -151,7 +155,8 @@ impl Driver {
             self.worker.worked(work * world.config.work_factor);
             process.observed.lock().last = None;
             while let Some(event) = event.take().or_else(|| events.try_recv().ok()) {
-                self.worker.handle(self.host.now(), event);
+                let handle = || self.worker.handle(self.host.now(), event);
+                let Some(()) = world.unless_disk_is_lost(&process, handle) else { return };
             }
         }
     }

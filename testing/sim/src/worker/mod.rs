@@ -8,6 +8,7 @@ mod monitor;
 mod snapshots;
 
 use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,8 @@ use epochwright_cluster::{
     Condition, ControlRecord, CrashKind, CrashReport, EngineState, Feed, Liveness, Member, Preview,
     ReadBatch, version_hash,
 };
-use epochwright_engine::Running;
+use epochwright_engine::testing::MemoryDevice;
+use epochwright_engine::{Disk, Running};
 use futures::channel::{mpsc, oneshot};
 use parking_lot::Mutex;
 
@@ -62,6 +64,7 @@ pub(crate) struct Process {
     pub(crate) tasks: RefCell<Vec<&'static str>>,
     pub(crate) traffic: RefCell<Traffic>,
     observed: Arc<Mutex<Observed>>,
+    disk: Option<(Arc<Disk>, MemoryDevice)>,
     feed: RefCell<Feed>,
     /// Those that wait for its next output.
     subscribers: RefCell<Vec<oneshot::Sender<()>>>,
@@ -184,6 +187,9 @@ impl World {
             beat: Cell::default(),
             pressure: Cell::default(),
             observed: Arc::default(),
+            disk: (self.config.has_disks && !self.one_in(8))
+                .then(MemoryDevice::default)
+                .map(|device| (Disk::new(device.clone()), device)),
             feed: Feed::new(self.config.feed_bytes).into(),
             subscribers: RefCell::default(),
             standbys: Cell::default(),
@@ -197,6 +203,11 @@ impl World {
         }
         let host = Host { world: Rc::clone(self), process };
         host.spawn(&host.process.scope, health::beat);
+        if let Some((_, device)) = host.process.disk.clone() {
+            host.spawn(&host.process.scope, async move |host| {
+                crate::disks::trouble(&host.world, &device).await
+            });
+        }
         if !self.config.has_room {
             host.spawn(&host.process.scope, drop_values_at_random);
         }
@@ -246,6 +257,23 @@ impl World {
         self.trace(format_args!("{:?}: is poisoned", process.node));
         process.observed.lock().last = None;
         self.restart(process);
+    }
+
+    /// Does some of a worker's work. If its disk gives up meanwhile, the worker restarts, and nothing of that is used.
+    fn unless_disk_is_lost<T>(
+        self: &Rc<Self>,
+        process: &Process,
+        work: impl FnOnce() -> T,
+    ) -> Option<T> {
+        let Some((_, device)) = &process.disk else { return Some(work()) };
+        let done = catch_unwind(AssertUnwindSafe(work));
+        if !device.lock().is_lost {
+            return Some(done.unwrap_or_else(|panic| resume_unwind(panic)));
+        }
+        self.count("disks that lost rows");
+        process.observed.lock().last = None;
+        self.restart(process);
+        None
     }
 
     pub(crate) fn restart(self: &Rc<Self>, process: &Process) {

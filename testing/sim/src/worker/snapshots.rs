@@ -1,5 +1,6 @@
 //! A worker's tasks on the store: loading, saving, looking up replies, compacting and cleaning up.
 
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,12 +9,13 @@ use epochwright_cluster::{Checkpoint, ProgressCounter, View, ViewNumber};
 use epochwright_engine::kind::{
     DEFERRED, ENTITY, ENTRY, EXPIRING, EXPIRING_MARKS, FIELD, MARKS, OUTBOX, REPLY, VALUE_ID,
 };
+use epochwright_engine::testing::DiskLost;
 use epochwright_engine::{
     Absent, Changes, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex,
 };
 use epochwright_snapshot::{Check, Error, LoadProgress, Reader, Snapshots, Writer};
-use futures::StreamExt;
 use futures::channel::mpsc;
+use futures::{FutureExt, StreamExt};
 
 use super::Host;
 use crate::log::Stream;
@@ -44,7 +46,8 @@ pub(super) struct StoreTasks {
 
 impl StoreTasks {
     pub(super) fn new(Host { world, process }: &Host) -> Self {
-        let snapshots = world.snapshots(process.node, &process.scope);
+        let disk = process.disk.clone().map(|(disk, _)| disk);
+        let snapshots = world.snapshots(process.node, &process.scope).loading_onto(disk);
         Self {
             snapshots,
             loads: Scope::inside(&process.scope),
@@ -432,7 +435,12 @@ async fn check_and_load(
     if let Some(check) = check {
         snapshots.check(from, ids, check).await?;
     }
-    snapshots.load_without_values(from, ids).await
+    match AssertUnwindSafe(snapshots.load_without_values(from, ids)).catch_unwind().await {
+        Ok(loaded) => loaded,
+        // The worker restarts at its next turn.
+        Err(cause) if cause.is::<DiskLost>() => std::future::pending().await,
+        Err(panic) => resume_unwind(panic),
+    }
 }
 
 fn report_damage(host: &Host, view: ViewNumber, result: Result<(), Error>) {
