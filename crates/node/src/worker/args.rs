@@ -49,7 +49,7 @@ pub(crate) struct WorkerArgs {
     /// The addresses of all the coordinators
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     pub(super) coordinators: Vec<String>,
-    /// A scratch folder for this worker. Losing its contents is safe
+    /// A scratch folder for this worker, which also takes the rows that do not fit in memory. Losing its contents is safe
     #[arg(long, value_name = "DIR")]
     pub(super) data_dir: PathBuf,
     /// Serve /metrics, /healthz and /readyz here, with a gateway's TLS and tokens

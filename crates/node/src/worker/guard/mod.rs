@@ -230,6 +230,12 @@ impl CallGuard {
         threads::mark(threads::RUNTIME);
     }
 
+    /// For a fault that is the machine's, whichever call is running.
+    pub(super) fn restart_without_blame(&self) -> ! {
+        self.crash_marker.leave();
+        replace_process()
+    }
+
     /// Each run of the next epochs leaves a crash marker.
     pub(super) fn keep_crash_markers(&self) {
         self.crash_marker_epochs.store(TUNING.guard.crash_marker_epochs, Relaxed);

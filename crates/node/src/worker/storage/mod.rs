@@ -17,7 +17,7 @@ use std::sync::Arc;
 use epochwright_cluster::worker::{Event, LoadTicket, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, ProgressCounter, View, ViewNumber};
 use epochwright_engine::{
-    Absent, Application, Changes, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
+    Absent, Application, Changes, Disk, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
 };
 use epochwright_snapshot::{
@@ -120,6 +120,11 @@ impl Storage {
             clean,
             audit: None,
         }
+    }
+
+    pub(super) fn loading_onto(mut self, disk: Option<Arc<Disk>>) -> Self {
+        self.snapshots.snapshots = self.snapshots.snapshots.loading_onto(disk);
+        self
     }
 
     /// Claims the store, unless a member before this one does so in time. For the same reason as in
