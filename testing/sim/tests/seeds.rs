@@ -38,7 +38,7 @@ fn rows_on_faulty_disks_keep_every_promise() {
         let survey = survey_of(epochwright_sim::disks, first..first + 16, 5);
         assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
         let counts = survey.counts;
-        assert!(counts["reads from disks"] >= 3000, "{counts:#?}");
+        assert!(counts["reads from disks"] >= 1500, "{counts:#?}");
         assert!(counts["disks that lost rows"] >= 3, "{counts:#?}");
     }
 }

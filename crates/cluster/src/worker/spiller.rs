@@ -17,6 +17,8 @@ const CHECK_GAP: Duration = Duration::from_millis(20);
 const URGENT_PAGES: usize = 16;
 /// Rows get at least this fraction of the memory for state, however large the rest is.
 const MIN_ROW_DIVISOR: usize = 8;
+/// They also get this much, or the smallest workers would write each row to a block of its own.
+const MIN_ROW_BYTES: usize = 16 << 20;
 /// A disk counts as full for so many pauses after a write has failed. Dropping standbys makes room on it, which does
 /// not mean that they would now fit.
 const FULL_PAUSES: u32 = 12;
@@ -43,10 +45,12 @@ impl Spiller {
         is_idle: bool,
     ) -> Wake {
         let now = cx.now.elapsed;
-        let is_overdue = now >= self.due + CHECK_GAP;
+        // Rows that may have no memory at all do not stay for a gap either.
+        let gap = if cx.settings.row_bytes == 0 { Duration::ZERO } else { CHECK_GAP };
+        let is_overdue = now >= self.due + gap;
         if now >= self.due && (is_idle || is_overdue) {
             match spill(cx, replicas, pressure, if is_overdue { URGENT_PAGES } else { 1 }) {
-                Ok(true) => (self.due, self.is_behind) = (now + CHECK_GAP, false),
+                Ok(true) => (self.due, self.is_behind) = (now + gap, false),
                 Ok(false) => self.is_behind = true,
                 Err(DiskFull) => {
                     if self.has_room(cx) {
@@ -97,5 +101,5 @@ fn room_for_rows(cx: &Context, rest: usize, pressure: Pressure) -> usize {
         Pressure::Low => (all - all / MIN_VALUE_DIVISOR).saturating_sub(rest),
         _ => 0,
     };
-    left.max(all / MIN_ROW_DIVISOR).min(cx.settings.row_bytes)
+    left.max(all / MIN_ROW_DIVISOR).max(MIN_ROW_BYTES).min(cx.settings.row_bytes)
 }

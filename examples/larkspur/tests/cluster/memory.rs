@@ -97,18 +97,17 @@ fn identical_lines_each_get_a_large_reply_that_is_held_once() {
     }
 }
 
-#[test]
-#[ignore = "slow: writes 600 MB"]
-fn a_worker_whose_partitions_do_not_fit_stays_within_its_limit_and_the_gateway_says_why() {
-    const LIMIT_MIB: u64 = 400;
-    let (_dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
-    let client = Client::of(&cluster, 0);
-    // Use long keys, because a load leaves large fields in the store.
-    let key = |n: u32| format!("{n:01000}");
+/// Long, because a load leaves large fields in the store.
+fn long_key(n: u32) -> String {
+    format!("{n:01000}")
+}
+
+/// Gives each of 600,000 wallets a balance of 1, and waits until a checkpoint has them.
+fn store_600_mb_of_rows(client: &Client) {
     let mut last = None;
     for batch in 0..120u32 {
         let line = |n: u32| {
-            let (key, args) = (key(batch * 5000 + n), json!({"amount": 1}));
+            let (key, args) = (long_key(batch * 5000 + n), json!({"amount": 1}));
             let id = format!("{batch}-{n}");
             json!({"id": id, "entity": "wallet", "key": key, "function": "deposit", "args": args})
         };
@@ -117,12 +116,51 @@ fn a_worker_whose_partitions_do_not_fit_stays_within_its_limit_and_the_gateway_s
     }
     let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64();
     eventually("a checkpoint", || (checkpoint() >= last).then_some(()));
+}
+
+#[test]
+#[ignore = "slow: writes 600 MB"]
+fn rows_beyond_a_workers_limit_are_written_and_read_back_through_a_restart() {
+    const LIMIT_MIB: u64 = 512;
+    let dir = tempfile::tempdir().unwrap();
+    let limit = [("EPOCHWRIGHT_MEMORY_LIMIT", &*LIMIT_MIB.to_string())];
+    let up = ["--workers", "1", "--no-restart"];
+    let mut cluster = Cluster::start_with(*LARKSPUR, dir.path(), &up, &limit).unwrap();
+    let client = Client::of(&cluster, 0);
+    store_600_mb_of_rows(&client);
+    for balance in [1, 2] {
+        for n in (0..600_000).step_by(3001) {
+            let call = |function, args| {
+                let path = format!("wallet/{}/{function}", long_key(n));
+                client.commit(&format!("{function}-{balance}-{n}"), &path, args)
+            };
+            assert_eq!(call("get", "")["balance"], balance);
+            call("deposit", r#"{"amount": 1}"#);
+        }
+        let peak = peak_mib(cluster.pid("worker-0").unwrap());
+        assert!(peak < LIMIT_MIB, "it took {peak} MiB");
+        cluster.kill("worker-0").unwrap();
+        cluster.revive("worker-0").unwrap();
+    }
+}
+
+#[test]
+#[ignore = "slow: writes 600 MB"]
+fn a_worker_whose_partitions_do_not_fit_stays_within_its_limit_and_the_gateway_says_why() {
+    const LIMIT_MIB: u64 = 400;
+    let (_dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
+    let client = Client::of(&cluster, 0);
+    store_600_mb_of_rows(&client);
 
     cluster.kill("worker-0").unwrap();
-    let command = &cluster.manifest().process("worker-0").unwrap().command;
+    let mut command = cluster.manifest().process("worker-0").unwrap().command.clone();
+    // With a disk, they would fit.
+    let in_memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let data_dir = command.iter().position(|word| word == "--data-dir").unwrap() + 1;
+    command[data_dir] = in_memory.path().display().to_string();
     let low_limit = ["--memory-limit".into(), LIMIT_MIB.to_string()];
     let mut worker = Command::new(&command[0]).args(&command[1..]).args(low_limit).spawn().unwrap();
-    let read = format!("wallet/{}/get", key(7));
+    let read = format!("wallet/{}/get", long_key(7));
     let refusal = eventually("a refusal for want of memory", || {
         client.call_once("new", &read, "").filter(|reply| reply.error() == (503, "overloaded"))
     });

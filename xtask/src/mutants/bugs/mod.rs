@@ -7,6 +7,7 @@ mod checkpoints;
 mod commit;
 mod deletions;
 mod detection;
+mod disks;
 mod escrow;
 mod events;
 mod handovers;
@@ -47,6 +48,7 @@ pub(super) const AREAS: &[Area] = &[
     outputs::PIECES,
     parts::AREA,
     large_values::AREA,
+    disks::AREA,
     standbys::AREA,
     owners::AREA,
     owners::SEARCHES,

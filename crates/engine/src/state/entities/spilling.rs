@@ -243,7 +243,9 @@ mod tests {
     fn rewrites_do_not_make_the_disk_or_its_index_grow() {
         const ROWS: u64 = 30_000;
         let ((mut entities, disk, device), rng) = (on_disk(ROWS), &mut SeededRng(2));
+        let mut halfway = 0;
         for n in 0..10 * ROWS {
+            halfway = if n == 5 * ROWS { device.lock().bytes.len() } else { halfway };
             entities.write(&key(rng.below(ROWS)), &row(n));
             if entities.spillable_bytes() > entities.live_bytes() / 20 {
                 entities.spill(&disk).unwrap();
@@ -252,7 +254,8 @@ mod tests {
         let index = entities.memory_bytes() - entities.spillable_bytes();
         let device = device.lock();
         assert!(index < 5 * ROWS as usize, "{index}");
-        assert!(device.bytes.len() < 2 * entities.live_bytes(), "{}", device.bytes.len());
+        assert!(device.bytes.len() < halfway * 11 / 10, "{halfway}, {}", device.bytes.len());
+        assert!(device.bytes.len() < entities.live_bytes() * 5 / 2, "{}", device.bytes.len());
         assert!(device.written_bytes < 10 * 5 * entities.live_bytes(), "{}", device.written_bytes);
     }
 
