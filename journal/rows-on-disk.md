@@ -67,3 +67,58 @@ That removes tombstones, shadowing and sequence numbers, which are most of a log
 - **The index of timers** is in pages by time. Those far from the front can be blocks in the same way.
 - **Rows with large values** stay in memory, at 320 bytes for each value, because a value's identity is a cell in its row. One whose values are all absent could leave with their IDs.
 - **Cold values** may be dropped at any time, so for them `foyer` fits.
+
+## Measurements
+
+One quiet machine with 32 cores and a virtual disk, release builds, and one run of each. Workers have 1 GiB. The store is in memory, and takes 20 to 50 ms for the six workers.
+The figures for before are from b852ea0f on shared cores. **Unless it says otherwise, the kernel's cache held the files,** so these show our own costs and not a disk's.
+
+| | before | now | aim |
+|---|---|---|---|
+| rows on six workers | 30M, with no standby | 100M, with all 1,024 standbys, in 637 to 682 MiB each (two runs) | 100M |
+| 20,000 rewrites a second of random rows: p50, p99 | none finish | 7.8, 17.3 ms | p99 50 |
+| the same rows again, with a worker killed | none finish | 7.2, 164 ms | p99 250 |
+| three workers with 15M rows, one killed: the first answer | none in 45 s, with fewer rows | 0.13 s | 1 s |
+| instructions for a call of the sale | 30,897 at 29d719a3 | 30,998: 0.3% more | 3% |
+
+The count of instructions has only the engine. It leaves out the worker's sum of its memory every 20 ms. Each file was 5.4 GB, for about 4.7 GB of rows.
+
+| rows already stored | 10M | 20M | 40M | 60M | 80M | 100M |
+|---|--:|--:|--:|--:|--:|--:|
+| seconds to add 2M | 3.9 | 4.5 | 5.4 | 6.9 | 6.7 | 7.5 |
+
+The engines' threads used 1,409 s of CPU time in a load of about 290 s, so they were busy four fifths of the time. We have not profiled that. Merges run on those threads.
+
+### Wrong guesses
+
+- **Our load generator picks the same "random" rows in each run.** So the run with the kill rewrote rows that the run before it had just brought into memory. We noticed
+  because a third run, with the kernel's cache dropped twice a second, read only 408 MiB for 200,000 rewrites. Its p99 of 27 ms says little.
+- With that cache dropped while the survivors loaded new standbys, even 2,000 rewrites a second had a **p99 of 512 ms**, and the workers read 3 GB in ten seconds. We suspect
+  merges, which read whole runs without a prefetch, on the engine's thread and behind the loads' own reads.
+- We expected a file of under twice its rows. Under endless rewrites a small partition's levels off at 2.06 times, with dead rows, padding and gaps.
+- The killed worker was evicted for its silence, after 90 ms, and not for its closed connections. Perhaps the kernel frees the file before it closes the sockets.
+- In the simulator a lost disk unwinds, and a read inside a function is then caught as that function's panic, which now and then prints a report of nondeterminism.
+  Nothing of that turn is used. A real worker does not unwind.
+
+## What is tested
+
+- Unit tests compare a partition with a map through splits, merges, blind writes and failed writes. Others count the reads for a row and for a new key, the memory of the
+  index, and the prefetches, and damage a block.
+- The serial oracle checks 546 seeds of 13 kinds with every row sent to the disk before every step, and a replay without a disk must give the same digests. A quarter of the seeds for
+  rollbacks, redos and rewinds run again that way.
+- The simulator's `--disks` passed 1,200 seeds, of plain runs, maps with standbys, handovers and cramped recoveries. They made 234,000 reads, and 369 disks lost rows.
+  Its states are too small to split a shard, and its disks take no time.
+
+## What remains, in order
+
+1. **Purges do not cover the file.** This must come before any release, and the guide to deletion says so meanwhile.
+2. **Take merges and writes off the engine's thread,** or at least prefetch their runs. Runs are immutable, so only the tags that were cleared meanwhile need carrying over. Then measure with the
+   kernel's cache bounded by a cgroup, and profile the bulk load.
+3. **A disk that is always wrong** makes its worker restart again and again. It should go on without the disk after the second time. Damage could also cost one partition, and not the process.
+   No test yet fills, damages or stalls a real file, and the recorded checks have not run with a small cache.
+4. **When memory and disk are both full,** all calls that grow anything are still refused, and not only those that would grow that worker. And a worker above 75% of its limit still drops its standbys.
+5. Prefetch a call's root when its preview arrives, a step or more before it is needed. Entities that a function finds as it runs are read one at a time.
+6. Timeouts for loads, and the coordinators' estimate of who has room, still assume that state fits in memory. Restarts and moves at 100M rows are unmeasured.
+7. Jobs, index builds and saving again read a whole partition for each batch of keys, and now do that from the disk, on the engine's thread.
+8. Metrics for the disk, a volume for it in the Helm chart, the page on sizing, the changelog, and a comparison with PostgreSQL.
+9. Sorted maps, and with them indexes and timers. Then cold values on the disk, parked calls, and old IDs in bulk, none of which is begun.
