@@ -89,6 +89,15 @@ The count of instructions has only the engine. It leaves out the worker's sum of
 
 The engines' threads used 1,409 s of CPU time in a load of about 290 s, so they were busy four fifths of the time. We have not profiled that. Merges run on those threads.
 
+A smaller run had fresh rows in each phase: three workers of 640 MiB with 6M rows, 10,000 rewrites a second, on nine shared cores and without link-time optimization.
+Dropping the kernel's cache twice a second made two of the workers read 367 MiB, which is about a block for each miss. The virtual disk's host may have cached those.
+
+| ms | p50 | p99 |
+|---|--:|--:|
+| with the kernel's cache | 8.9 | 23.7 |
+| without it | 9.9 | 24.0 |
+| without it, and with a worker killed | 10.5 | 46.6 |
+
 ### Wrong guesses
 
 - **Our load generator picks the same "random" rows in each run.** So the run with the kill rewrote rows that the run before it had just brought into memory. We noticed
@@ -108,11 +117,12 @@ The engines' threads used 1,409 s of CPU time in a load of about 290 s, so they 
   rollbacks, redos and rewinds run again that way.
 - The simulator's `--disks` passed 1,200 seeds, of plain runs, maps with standbys, handovers and cramped recoveries. They made 234,000 reads, and 369 disks lost rows.
   Its states are too small to split a shard, and its disks take no time.
+- A real worker of 512 MiB writes 600 MB of rows, and reads them back before and after a restart. The older test of a worker whose rows do not fit now gives it a folder on `tmpfs`.
 
 ## What remains, in order
 
 1. **Purges do not cover the file.** This must come before any release, and the guide to deletion says so meanwhile.
-2. **Take merges and writes off the engine's thread,** or at least prefetch their runs. Runs are immutable, so only the tags that were cleared meanwhile need carrying over. Then measure with the
+2. **Take merges and writes off the engine's thread,** or at least prefetch their runs. Runs are immutable, so only the tags that were cleared meanwhile need carrying over. Then measure 100M rows with fresh ones for the kill and with the
    kernel's cache bounded by a cgroup, and profile the bulk load.
 3. **A disk that is always wrong** makes its worker restart again and again. It should go on without the disk after the second time. Damage could also cost one partition, and not the process.
    No test yet fills, damages or stalls a real file, and the recorded checks have not run with a small cache.
