@@ -117,6 +117,7 @@ Dropping the kernel's cache twice a second made two of the workers read 367 MiB,
   rollbacks, redos and rewinds run again that way.
 - The simulator's `--disks` passed 1,200 seeds, of plain runs, maps with standbys, handovers and cramped recoveries. They made 234,000 reads, and 369 disks lost rows.
   Its states are too small to split a shard, and its disks take no time.
+- It finds each of four planted bugs within ten seeds.
 - A real worker of 512 MiB writes 600 MB of rows, and reads them back before and after a restart. The older test of a worker whose rows do not fit now gives it a folder on `tmpfs`.
 
 ## What remains, in order
