@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::{
     Application, Batch, CoolDown, Disk, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor,
     Outbox, Partition, Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp,
+    Urgency,
 };
 
 /// What a worker gives to timers in a busy cluster.
@@ -146,5 +147,5 @@ fn spill_all(engine: &mut Engine, disk: Option<&Arc<Disk>>) {
     let next = |engine: &Engine| {
         engine.partitions().find(|it| it.spillable_bytes() > 0).map(Partition::id)
     };
-    while next(engine).is_some_and(|id| engine.spill(id, disk).is_ok()) {}
+    while next(engine).is_some_and(|id| engine.spill(id, disk, Urgency::Usual).is_ok()) {}
 }

@@ -576,7 +576,10 @@ impl Store {
             let mut partition = Partition::empty(id, Secret::PUBLIC);
             for (key, value) in entries.iter().filter(|(key, _)| wanted(key)) {
                 partition.restore(key, value).unwrap();
-                cluster.disk.iter().for_each(|disk| _ = partition.spill(disk));
+                cluster
+                    .disk
+                    .iter()
+                    .for_each(|disk| _ = partition.spill(disk, epochwright_engine::Urgency::Usual));
             }
             cluster.engines[id as usize % 2].install(partition);
         }

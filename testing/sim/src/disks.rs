@@ -1,7 +1,7 @@
 //! The usual runs, on workers that keep their rows on local disks.
 //!
-//! Most have no room in memory for any row. During the faults their disks fill, lose writes and return wrong
-//! bits. A disk that stalls blocks the engine's thread, which the usual faults do already.
+//! Most have no room in memory for any row. During the faults their disks fill, lose writes, return wrong
+//! bits and stall. A read that waits for a stalled disk takes no time here, since the usual faults block the engine's thread already.
 
 use std::rc::Rc;
 
@@ -44,8 +44,10 @@ pub(crate) async fn trouble(world: &World, device: &MemoryDevice) {
             3 => (0, 0, 5),
             _ => (0, 0, 0),
         };
+        let is_busy = [0, 0, 0, 1, 2, 10][world.below(6)] * u64::from(world.is_fault_period());
         {
             let it = &mut *device.lock();
+            it.is_busy_one_time_in = is_busy;
             (it.fails_one_write_in, it.loses_one_write_in, it.spoils_one_read_in) = faults;
             (0..std::mem::take(&mut it.reads)).for_each(|_| world.count("reads from disks"));
         }

@@ -63,6 +63,8 @@ pub enum Observation {
         /// An estimate of the memory that all the rest takes.
         fixed_bytes: usize,
         reply_bytes: usize,
+        /// What its partitions and standbys take of the local disk.
+        disk_bytes: u64,
         old_ids: usize,
         standbys: StandbyCount,
     },

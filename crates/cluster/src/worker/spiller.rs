@@ -2,10 +2,11 @@
 //!
 //! Owned partitions and standbys share that part evenly, since a handover may swap them at any time. Rows
 //! move a page at a time while the worker waits for others. A worker that is too busy for that lets its steps wait.
+//! They wait for a slow disk only once it has fallen so far behind that memory would run out.
 
 use std::time::Duration;
 
-use epochwright_engine::{DiskFull, Partition};
+use epochwright_engine::{DiskError, Partition, Urgency};
 
 use super::memory_guard::{MIN_VALUE_DIVISOR, Pressure};
 use super::replicas::Replicas;
@@ -15,6 +16,8 @@ use super::{Context, Wake};
 const CHECK_GAP: Duration = Duration::from_millis(20);
 /// What it then moves at a time.
 const URGENT_PAGES: usize = 16;
+/// How soon a disk that was busy is asked again.
+const BUSY_PAUSE: Duration = Duration::from_millis(1);
 /// Rows get at least this fraction of the memory for state, however large the rest is.
 const MIN_ROW_DIVISOR: usize = 8;
 /// They also get this much, or the smallest workers would write each row to a block of its own.
@@ -52,7 +55,8 @@ impl Spiller {
             match spill(cx, replicas, pressure, if is_overdue { URGENT_PAGES } else { 1 }) {
                 Ok(true) => (self.due, self.is_behind) = (now + gap, false),
                 Ok(false) => self.is_behind = true,
-                Err(DiskFull) => {
+                Err(DiskError::Busy) => (self.due, self.is_behind) = (now + BUSY_PAUSE, true),
+                Err(DiskError::Failed) => {
                     if self.has_room(cx) {
                         tracing::warn!(
                             "the disk of --data-dir takes no more rows, so they stay in memory"
@@ -73,7 +77,7 @@ fn spill(
     replicas: &mut Replicas,
     pressure: Pressure,
     mut pages: usize,
-) -> Result<bool, DiskFull> {
+) -> Result<bool, DiskError> {
     let Some(disk) = &cx.disk else { return Ok(true) };
     loop {
         let (mut rows, mut rest, mut fullest) = (0, 0, None);
@@ -85,9 +89,11 @@ fn spill(
         }
         let room = room_for_rows(cx, rest, pressure);
         disk.set_room_for_loads(room.saturating_sub(rows));
+        let is_far_behind = rows.saturating_sub(room) > cx.settings.state_bytes / MIN_ROW_DIVISOR;
+        let urgency = if is_far_behind { Urgency::Waits } else { Urgency::Usual };
         match fullest.filter(|_| rows > room && pages > 0) {
-            Some((_, id, true)) => cx.engine.spill(id, disk)?,
-            Some((_, id, false)) => replicas.spill(id, disk)?,
+            Some((_, id, true)) => cx.engine.spill(id, disk, urgency)?,
+            Some((_, id, false)) => replicas.spill(id, disk, urgency)?,
             None => return Ok(rows <= room),
         }
         pages -= 1;

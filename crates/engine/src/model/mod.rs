@@ -7,6 +7,7 @@ pub(crate) mod caller;
 pub(crate) mod client;
 pub(crate) mod description;
 pub(crate) mod diagnostic;
+pub(crate) mod disk;
 pub(crate) mod encoding;
 pub(crate) mod event;
 pub mod expiry;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use super::record_form;
 use super::records::Record;
 use super::spill::MAX_ROW_BYTES;
-use super::spill::disk::DiskFull;
 use super::table::{Hashed, Table};
 use crate::Secret;
+use crate::model::disk::DiskError;
 use crate::model::key::EntityKey;
 use crate::model::row::{LargeFields, Row};
 use crate::tuning::TUNING;
@@ -105,8 +105,8 @@ impl Overflow {
     /// few shards.
     pub(super) fn spill(
         &mut self,
-        take: impl FnOnce(&[Record]) -> Result<(), DiskFull>,
-    ) -> Result<(), DiskFull> {
+        take: impl FnOnce(&[Record]) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
         let mask = (self.spillable_bytes / TUNING.state.page_bytes).next_power_of_two() as u32 - 1;
         let spillable = |it: &&Entity| it.spillable_bytes() > 0;
         let wait = |it: &Entity| it.hash.wrapping_sub(self.turn) & mask;

@@ -1,12 +1,15 @@
 //! A disk in memory, with faults.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::SeededRng;
-use crate::{BLOCK_BYTES, Device};
+use crate::{BLOCK_BYTES, Device, DiskError, Urgency, WriteKey};
 
 /// Its clones are the same device.
 #[derive(Clone, Default)]
@@ -23,7 +26,11 @@ pub struct DeviceState {
     pub loses_one_write_in: u64,
     /// Such a read fails, or has one wrong bit.
     pub spoils_one_read_in: u64,
+    /// It then takes no write and gives no block, unless it is waited for.
+    pub is_busy_one_time_in: u64,
     pub reads: u64,
+    /// The reads that have waited while it was busy.
+    pub stalls: u64,
     /// The reads that no prefetch has announced.
     pub unannounced_reads: u64,
     pub written_bytes: usize,
@@ -53,7 +60,13 @@ impl DeviceState {
 }
 
 impl Device for MemoryDevice {
-    fn write(&self, first: u32, bytes: &[u8]) -> bool {
+    fn is_ready(&self, urgency: Urgency) -> Result<(), DiskError> {
+        let it = &mut *self.lock();
+        let is_busy = urgency != Urgency::Waits && it.strikes(it.is_busy_one_time_in);
+        if is_busy { Err(DiskError::Busy) } else { Ok(()) }
+    }
+
+    fn write(&self, first: u32, bytes: Bytes, _: Urgency) -> Result<WriteKey, DiskError> {
         let (it, start) = (&mut *self.lock(), first as usize * BLOCK_BYTES);
         let (fails, is_lost) =
             (it.strikes(it.fails_one_write_in), it.strikes(it.loses_one_write_in));
@@ -61,27 +74,42 @@ impl Device for MemoryDevice {
         it.written_bytes += bytes.len();
         match &mut it.bytes[start..][..bytes.len()] {
             target if fails => target.fill(0xa5),
-            target if !is_lost => target.copy_from_slice(bytes),
+            target if !is_lost => target.copy_from_slice(&bytes),
             _ => {}
         }
-        !fails
+        if fails { Err(DiskError::Failed) } else { Ok(WriteKey::default()) }
     }
 
-    fn prefetch(&self, block: u32) {
-        self.lock().prefetched.insert(block);
+    fn forget(&self, _: &WriteKey) {}
+
+    fn prefetch(&self, blocks: Range<u32>) {
+        self.lock().prefetched.extend(blocks);
     }
 
-    fn read(&self, first: u32, bytes: &mut [u8]) -> bool {
+    fn read(
+        &self,
+        _: &WriteKey,
+        first: u32,
+        bytes: &mut [u8],
+        patience: Option<&mut Duration>,
+    ) -> Result<(), DiskError> {
         let it = &mut *self.lock();
+        if it.strikes(it.is_busy_one_time_in) {
+            if let Some(patience) = patience {
+                *patience = Duration::ZERO;
+                return Err(DiskError::Busy);
+            }
+            it.stalls += 1;
+        }
         it.reads += 1;
         it.unannounced_reads += u64::from(!it.prefetched.contains(&first));
         bytes.copy_from_slice(&it.bytes[first as usize * BLOCK_BYTES..][..bytes.len()]);
         if !it.strikes(it.spoils_one_read_in) {
-            return true;
+            return Ok(());
         }
         // A block's rows are at its start.
         bytes[it.below(64) as usize] ^= 1 << it.below(8);
-        it.below(2) == 0
+        if it.below(2) == 0 { Ok(()) } else { Err(DiskError::Failed) }
     }
 
     fn give_up(&self, _: u32) -> ! {

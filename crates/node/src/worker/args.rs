@@ -79,6 +79,9 @@ pub(crate) struct WorkerArgs {
     /// For benchmarks: make each step take this much longer on average, as a network would
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     pub(super) step_delay: Option<Duration>,
+    /// For tests: make each read from the disk of --data-dir take this much longer
+    #[arg(long, hide = true, env = "EPOCHWRIGHT_DISK_DELAY", value_parser = humantime::parse_duration)]
+    pub(super) disk_delay: Option<Duration>,
     /// Recover another version's epochs, and accept a replay that differs, up to the epoch that the error
     /// names. Replies can change only in epochs whose outputs an earlier release did not record
     #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]

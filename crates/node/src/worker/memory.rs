@@ -32,6 +32,9 @@ pub(super) struct MemoryArgs {
     /// store when asked for
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_REPLY_MEMORY", default_value_t = 128)]
     reply_memory: u32,
+    /// For tests: keep at most this many KiB of rows in memory, and the rest on the disk
+    #[arg(long, hide = true, value_name = "KIB", env = "EPOCHWRIGHT_ROW_MEMORY")]
+    row_memory: Option<usize>,
 }
 
 impl MemoryArgs {
@@ -43,6 +46,7 @@ impl MemoryArgs {
             self.limit().map_or(usize::MAX, |limit| limit as usize).max(TUNING.memory.base_bytes);
         settings.memory_bytes = limit;
         settings.state_bytes = (limit - TUNING.memory.base_bytes) / 2;
+        settings.row_bytes = self.row_memory.map_or(usize::MAX, |kib| kib.saturating_mul(1024));
         settings.retention.reply_bytes = ((self.reply_memory as usize) << 20).min(limit / 16);
         settings.retention.repeat_bytes = settings.retention.repeat_bytes.min(limit / 32);
         settings.retention.decoded_bytes = settings.retention.decoded_bytes.min(limit / 16);

@@ -54,6 +54,7 @@ struct Instruments {
     values_fetched_bytes: Counter,
     value_fetch_seconds: Histogram,
     reply_bytes: Gauge,
+    disk_bytes: Gauge,
     old_ids: Gauge,
     standbys_assigned: Gauge,
     standbys_ready: Gauge,
@@ -183,6 +184,7 @@ impl Default for Metrics {
                 seconds(),
             ),
             reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
+            disk_bytes: new(r, "disk_bytes", "Bytes in use in the file of --data-dir"),
             old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
             standbys_assigned: new(
                 r,
@@ -310,6 +312,7 @@ impl Metrics {
                 value_bytes,
                 cached_bytes,
                 reply_bytes,
+                disk_bytes,
                 old_ids,
                 standbys,
                 ..
@@ -318,6 +321,7 @@ impl Metrics {
                 m.value_cache_bytes.set(*cached_bytes as i64);
                 m.live_bytes.set(*live_bytes as i64);
                 m.reply_bytes.set(*reply_bytes as i64);
+                m.disk_bytes.set(*disk_bytes as i64);
                 m.old_ids.set(*old_ids as i64);
                 m.standbys_assigned.set(standbys.assigned as i64);
                 m.standbys_ready.set(standbys.ready as i64);

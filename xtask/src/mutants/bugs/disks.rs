@@ -26,6 +26,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a page leaves memory although the disk did not take it",
-        edits: &[("engine/src/state/entities/spilling.rs", "spilled.add(disk, pages[at].records().iter().map(|(_, record)| record))?;", "_ = spilled.add(disk, pages[at].records().iter().map(|(_, record)| record));")],
+        edits: &[("engine/src/state/entities/spilling.rs", "spilled.add(disk, rows, urgency)?;", "_ = spilled.add(disk, rows, urgency);")],
     },
 ];

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Disk, DiskFull, Epoch, Partition, PartitionId, Standby};
+use epochwright_engine::{Disk, DiskError, Epoch, Partition, PartitionId, Standby, Urgency};
 
 use self::checks::Checks;
 use self::loads::Loads;
@@ -212,7 +212,7 @@ impl Replicas {
         let (mut room, mut has_applied) = (URGENT_SLICE_BYTES, false);
         for replica in self.all.values_mut().filter(|replica| replica.role == Role::Owner) {
             while room > 0 && replica.can_apply() {
-                self.checks.add(replica.apply(cx, &mut room, doubts_blank_cuts));
+                self.checks.add(replica.apply(cx, &mut room, Epoch::MAX, doubts_blank_cuts));
                 has_applied = true;
             }
         }
@@ -264,9 +264,14 @@ impl Replicas {
     }
 
     /// As [`Partition::spill`], for one that it holds.
-    pub(super) fn spill(&mut self, id: PartitionId, disk: &Arc<Disk>) -> Result<(), DiskFull> {
+    pub(super) fn spill(
+        &mut self,
+        id: PartitionId,
+        disk: &Arc<Disk>,
+        urgency: Urgency,
+    ) -> Result<(), DiskError> {
         match self.all.get_mut(&id).map(|replica| &mut replica.contents) {
-            Some(Contents::Held(standby)) => standby.spill(disk),
+            Some(Contents::Held(standby)) => standby.spill(disk, urgency),
             _ => panic!("partition {id} is not held"),
         }
     }

@@ -176,12 +176,29 @@ impl Replica {
         self.is_held() && self.at < self.reach
     }
 
-    /// Applies at least one epoch, and stops at a checkpoint or when `room` is used up. Returns the
+    /// Fetches the rows that about `bytes` of its next writes need, without waiting for the disk. Returns the last
+    /// epoch for which it has them, unless it has them for none.
+    pub(super) fn fetch_rows(&self, mut bytes: usize) -> Option<Epoch> {
+        let standby = self.standby()?;
+        for ((epoch, _), part) in self.parts.iter().take_while(|it| it.0.0 <= self.reach) {
+            if !standby.has_rows_for(part) {
+                return Some(epoch - 1).filter(|through| *through > self.at);
+            }
+            bytes = bytes.saturating_sub(part.len());
+            if bytes == 0 {
+                return Some(*epoch);
+            }
+        }
+        Some(self.reach)
+    }
+
+    /// Applies at least one epoch, and stops at `through`, at a checkpoint or when `room` is used up. Returns the
     /// changes of that checkpoint. If it `doubts_blank_cuts`, only a cut with outputs drops published events.
     pub(super) fn apply(
         &mut self,
         cx: &mut Context,
         room: &mut usize,
+        through: Epoch,
         doubts_blank_cuts: bool,
     ) -> Option<Changes> {
         let history = &cx.history;
@@ -198,7 +215,7 @@ impl Replica {
                 *room = room.saturating_sub(part.len());
                 parts.extend((name == (cut.epoch, cut.view) && !part.is_empty()).then_some(part));
             }
-            if cut.takes_checkpoint || *room == 0 || self.at == self.reach {
+            if cut.takes_checkpoint || *room == 0 || self.at >= self.reach.min(through) {
                 break cut;
             }
         };

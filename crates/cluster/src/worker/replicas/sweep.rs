@@ -31,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Sweep {
     due: Option<Duration>,
     next: PartitionId,
+    /// This sweep has passed a replica whose rows have yet to come from the disk.
+    awaits_disk: bool,
     /// The partitions that it has subscribed to, by the incarnation of their owner.
     subscribed: BTreeMap<u64, Vec<PartitionId>>,
     /// What owners have fed in views that this worker has yet to read, and its size.
@@ -103,12 +105,17 @@ impl Replicas {
                     self.sweep.next = *id;
                     return;
                 }
-                self.checks.add(replica.apply(cx, &mut room, doubts_blank_cuts));
+                let Some(through) = replica.fetch_rows(room) else {
+                    self.sweep.awaits_disk = true;
+                    break;
+                };
+                self.checks.add(replica.apply(cx, &mut room, through, doubts_blank_cuts));
             }
         }
         // The first replicas have not seen what arrived during the sweep.
         let was_divided = std::mem::take(&mut self.sweep.next) > 0;
-        self.sweep.due = was_divided.then(|| cx.now.elapsed + SWEEP_GAP);
+        let awaits_disk = std::mem::take(&mut self.sweep.awaits_disk);
+        self.sweep.due = (was_divided || awaits_disk).then(|| cx.now.elapsed + SWEEP_GAP);
         self.finish_sweep(cx);
     }
 

@@ -4,15 +4,16 @@
 //! that all of the memory for rows has been filled anew, and no read has to keep a note of its use.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Entities;
+use crate::model::disk::{Disk, DiskError, LoadShare, Urgency};
 use crate::model::key::EntityKey;
 use crate::model::row::Row;
 use crate::state::packed_page::PackedPage;
 use crate::state::record_form;
 use crate::state::records::{Record, Records};
 use crate::state::spill::Spilled;
-use crate::state::spill::disk::{Disk, DiskFull, LoadShare};
 use crate::tuning::TUNING;
 
 /// A load looks at the memory each time that it has taken so many bytes.
@@ -48,25 +49,34 @@ impl Entities {
             + self.spilled.as_ref().map_or(0, |it| it.index_bytes() + it.fetched_bytes())
     }
 
-    /// Moves about a page of rows to the disk, if there are any that can go.
-    pub(in crate::state) fn spill(&mut self, disk: &Arc<Disk>) -> Result<(), DiskFull> {
+    /// Moves about a page of rows to the disk, if there are any that can go. If a merge is due, it makes that instead.
+    pub(in crate::state) fn spill(
+        &mut self,
+        disk: &Arc<Disk>,
+        urgency: Urgency,
+    ) -> Result<(), DiskError> {
         self.keep_fetched();
         if self.spillable_bytes() == 0 {
             return Ok(());
         }
+        disk.device.is_ready(urgency)?;
         let spilled = self.spilled.get_or_insert_with(|| Box::new(Spilled::new(self.secret)));
+        if spilled.merge(disk, urgency)? {
+            return Ok(());
+        }
         if self.unindexed.count() > 0 {
-            spilled.add(disk, self.unindexed.iter().map(|(_, record)| record))?;
+            spilled.add(disk, self.unindexed.iter().map(|(_, record)| record), urgency)?;
             self.unindexed = Records::default();
         } else if self.packed_bytes >= self.overflow.spillable_bytes() {
             let (count, pages) = (self.pages.len(), &self.pages);
             let mut turns = (1..=count).map(|step| (self.spilled_page + step) % count);
             let at = turns.find(|at| pages[*at].records().count() > 0).expect("some have rows");
-            spilled.add(disk, pages[at].records().iter().map(|(_, record)| record))?;
+            let rows = pages[at].records().iter().map(|(_, record)| record);
+            spilled.add(disk, rows, urgency)?;
             self.packed_bytes -= pages[at].records().live_bytes();
             (self.pages[at], self.spilled_page) = (PackedPage::default(), at);
         } else {
-            self.overflow.spill(|rows| spilled.add(disk, rows.iter().copied()))?;
+            self.overflow.spill(|rows| spilled.add(disk, rows.iter().copied(), urgency))?;
         }
         Ok(())
     }
@@ -95,7 +105,7 @@ impl Entities {
         let Some(mut load) = self.load.take() else { return };
         while !load.share.fits(self.memory_bytes())
             && self.spillable_bytes() > 0
-            && self.spill(&load.share.disk).is_ok()
+            && self.spill(&load.share.disk, Urgency::Waits).is_ok()
         {}
         load.unchecked_bytes = 0;
         self.load = Some(load);
@@ -127,6 +137,12 @@ impl Entities {
         if let Some(spilled) = &self.spilled {
             spilled.prefetch(hash);
         }
+    }
+
+    /// Whether reading the entity with this hash needs no more time than `patience`, which it uses up.
+    #[inline]
+    pub(in crate::state) fn fetch(&self, hash: u64, patience: &mut Duration) -> bool {
+        self.spilled.as_ref().is_none_or(|it| it.fetch(hash, Some(patience), |_| ()))
     }
 
     fn is_in_memory(&self, key: &EntityKey) -> bool {
@@ -210,8 +226,9 @@ mod tests {
             }
             model.extend((row != Row::default()).then(|| (key.bytes().to_vec(), row)));
             device.lock().fails_one_write_in = [0, 5][step as usize / 7000 % 2];
+            device.lock().is_busy_one_time_in = [0, 9][step as usize / 5000 % 2];
             if entities.spillable_bytes() > [600_000, 20_000][step as usize / 30_000 % 2] {
-                refused += u32::from(entities.spill(&disk).is_err());
+                refused += u32::from(entities.spill(&disk, Urgency::Usual).is_err());
             }
             if step % 20_000 == 0 {
                 assert_holds(&entities, &model);
@@ -248,7 +265,7 @@ mod tests {
             halfway = if n == 5 * ROWS { device.lock().bytes.len() } else { halfway };
             entities.write(&key(rng.below(ROWS)), &row(n));
             if entities.spillable_bytes() > entities.live_bytes() / 20 {
-                entities.spill(&disk).unwrap();
+                entities.spill(&disk, Urgency::Usual).unwrap();
             }
         }
         let index = entities.memory_bytes() - entities.spillable_bytes();

@@ -3,6 +3,8 @@
 //! Applied writes join the partition's own stream, so a rollback can take them back and the next
 //! checkpoint has them.
 
+use std::time::Duration;
+
 use super::Partition;
 use super::entries::split_field_key;
 use super::maps::EntryKey;
@@ -91,14 +93,20 @@ impl Partition {
 
     /// Has the disk begin to fetch the rows that [`redo`](Self::redo) will need for this part.
     pub(super) fn prefetch_part(&self, part: &[u8]) {
-        if self.spilled_bytes() == 0 || part.is_empty() {
-            return;
-        }
-        for record in read_part(part).1 {
-            if let Record::Row(key, _) = record {
-                self.entities.prefetch_spilled(self.entities.key(key).hash());
-            }
-        }
+        self.rows_to_fetch(part).for_each(|hash| self.entities.prefetch_spilled(hash));
+    }
+
+    /// Fetches those that the disk has at hand, and returns whether that is all of them.
+    pub(super) fn fetch_part(&self, part: &[u8]) -> bool {
+        self.rows_to_fetch(part).all(|hash| self.entities.fetch(hash, &mut Duration::default()))
+    }
+
+    fn rows_to_fetch(&self, part: &[u8]) -> impl Iterator<Item = u64> {
+        let records = (self.spilled_bytes() > 0 && !part.is_empty()).then(|| read_part(part).1);
+        records.into_iter().flatten().filter_map(|record| match record {
+            Record::Row(key, _) => Some(self.entities.key(key).hash()),
+            _ => None,
+        })
     }
 
     fn redo_large(&mut self, key: &[u8], value: Option<&[u8]>) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Partition;
 use crate::model::large::ValueCache;
-use crate::{Changes, Disk, DiskFull, Epoch, PartitionId, Unpublished};
+use crate::{Changes, Disk, DiskError, Epoch, PartitionId, Unpublished, Urgency};
 
 /// A replica of a partition, as of some accepted epoch.
 ///
@@ -62,13 +62,18 @@ impl Standby {
     }
 
     /// As [`Partition::spill`].
-    pub fn spill(&mut self, disk: &Arc<Disk>) -> Result<(), DiskFull> {
-        self.partition.spill(disk)
+    pub fn spill(&mut self, disk: &Arc<Disk>, urgency: Urgency) -> Result<(), DiskError> {
+        self.partition.spill(disk, urgency)
     }
 
     /// Has the disk begin to fetch the rows that a later [`redo`](Self::redo) of this part will need.
     pub fn prefetch(&self, part: &[u8]) {
         self.partition.prefetch_part(part);
+    }
+
+    /// Whether that redo would not have to wait for the disk.
+    pub fn has_rows_for(&self, part: &[u8]) -> bool {
+        self.partition.fetch_part(part)
     }
 
     /// Takes it through the epochs that wrote `parts` of their [`Writes`](crate::Writes), in order.

@@ -1,9 +1,9 @@
-//! The rows of one partition that are on the worker's local [disk].
+//! The rows of one partition that are on the worker's local [disk](crate::model::disk).
 //!
 //! A row is in memory or here, and never in both. So nothing here hides anything else, a deletion writes
-//! nothing, and the partition's size stays exact. A read waits for the disk, so that its caller never
-//! learns where a row was. The row is then *fetched*: a copy waits in memory until the partition is next
-//! changed, and then moves there.
+//! nothing, and the partition's size stays exact. A row that is read is *fetched*: a copy waits in memory
+//! until the partition is next changed, and then moves there. Any read can wait for the disk, so that its caller never
+//! learns where a row was. Those that should not wait [fetch](Spilled::fetch) their rows first.
 //!
 //! Rows are divided by hash among *shards*, which split in turn as packed pages do. Each has a few
 //! [runs](run). No step reads or writes much more than the shards that it adds to, however large the
@@ -11,20 +11,20 @@
 //!
 //! `journal/rows-on-disk.md` has the reasons.
 
-pub(crate) mod disk;
 mod run;
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use self::disk::{Disk, DiskFull};
 pub(super) use self::run::MAX_ROW_BYTES;
 use self::run::Run;
 use super::entities::{page_for, page_to_split};
 use super::records::Record;
 use crate::Secret;
+use crate::model::disk::{Disk, DiskError, Urgency};
 use crate::model::key::entity_hash;
 use crate::tuning::TUNING;
 
@@ -91,16 +91,29 @@ impl Spilled {
     }
 
     /// Fetches and visits every row with this hash, and perhaps some others.
-    pub(super) fn visit_hash(&self, hash: u64, mut visit: impl FnMut(Record)) {
-        for (spot @ (.., row), run) in self.candidates(hash) {
+    pub(super) fn visit_hash(&self, hash: u64, visit: impl FnMut(Record)) {
+        assert!(self.fetch(hash, None, visit), "it has waited");
+    }
+
+    /// The same, unless that takes longer than a `patience`. Returns whether it has them all.
+    pub(super) fn fetch(
+        &self,
+        hash: u64,
+        mut patience: Option<&mut Duration>,
+        mut visit: impl FnMut(Record),
+    ) -> bool {
+        self.candidates(hash).all(|(spot @ (.., row), run)| {
             let Fetched { rows, bytes } = &mut *self.fetched.lock();
-            let record = rows.entry(spot).or_insert_with(|| {
-                let record = run.read_row(row, OwnedRecord::new);
-                *bytes += record.bytes.len() + FETCHED_OVERHEAD;
-                record
-            });
-            visit(record.get());
-        }
+            let record = match rows.entry(spot) {
+                Entry::Occupied(known) => Some(known.into_mut()),
+                Entry::Vacant(new) => {
+                    let record = run.read_row(row, patience.as_deref_mut(), OwnedRecord::new);
+                    *bytes += record.as_ref().map_or(0, |it| it.bytes.len() + FETCHED_OVERHEAD);
+                    record.map(|record| new.insert(record))
+                }
+            };
+            record.map(|record| visit(record.get())).is_some()
+        })
     }
 
     /// Has the disk begin the reads that [`visit_hash`](Self::visit_hash) will wait for.
@@ -128,8 +141,10 @@ impl Spilled {
 
     /// Reads all rows, a run at a time, and keeps none.
     pub(super) fn rows(&self) -> impl Iterator<Item = OwnedRecord> {
-        let runs = self.shards.iter().flatten();
-        runs.flat_map(|run| Vec::from_iter(run.live_rows(&run.read_all()).map(OwnedRecord::new)))
+        self.shards.iter().flatten().flat_map(|run| {
+            let bytes = run.read_all(None).expect("it has waited");
+            Vec::from_iter(run.live_rows(&bytes).map(OwnedRecord::new))
+        })
     }
 
     /// Takes rows that it does not have: all of them, or none.
@@ -137,21 +152,25 @@ impl Spilled {
         &mut self,
         disk: &Arc<Disk>,
         rows: impl Iterator<Item = Record<'a>>,
-    ) -> Result<(), DiskFull> {
-        assert!(self.fetched.get_mut().rows.is_empty(), "runs change under fetched rows");
-        let rows = self.with_hashes(rows);
-        let bytes: usize = rows.iter().map(|(_, record)| record.len()).sum();
+        urgency: Urgency,
+    ) -> Result<(), DiskError> {
+        let rows = Vec::from_iter(rows);
+        let bytes: usize = rows.iter().map(|record| record.len()).sum();
         while self.live_bytes + bytes > self.shards.len() * SHARD_BYTES {
-            self.split(disk)?;
+            let count = self.shards.len();
+            self.rewrite(disk, (page_to_split(count), 0), count + 1, urgency)?;
         }
-        let runs = write_runs(disk, rows, self.shards.len())?;
+        assert!(self.fetched.get_mut().rows.is_empty(), "runs change under fetched rows");
+        let runs = write_runs(disk, self.with_hashes(rows.into_iter()), self.shards.len())?;
         self.live_bytes += bytes;
-        for (shard, run) in runs {
-            self.push(shard, run);
-            // It is tried again with the shard's next run.
-            _ = self.merge(disk, shard);
-        }
+        runs.into_iter().for_each(|(shard, run)| self.push(shard, run));
         Ok(())
+    }
+
+    /// Makes one of the merges that are due, and returns whether there was any.
+    pub(super) fn merge(&mut self, disk: &Arc<Disk>, urgency: Urgency) -> Result<bool, DiskError> {
+        let Some(next) = self.due_merges().next() else { return Ok(false) };
+        self.rewrite(disk, next, self.shards.len(), urgency).map(|()| true)
     }
 
     fn candidates(&self, hash: u64) -> impl Iterator<Item = (Spot, &Run)> {
@@ -160,35 +179,34 @@ impl Spilled {
         runs.flat_map(move |(at, run)| run.candidates(hash).map(move |row| ((shard, at, row), run)))
     }
 
-    fn split(&mut self, disk: &Arc<Disk>) -> Result<(), DiskFull> {
-        self.rewrite(disk, page_to_split(self.shards.len()), 0, self.shards.len() + 1)
-    }
-
-    /// Merges all runs of a shard if a third of their rows have been removed. If they are only too many,
-    /// it merges the newest, back to one that is larger than all those together.
-    fn merge(&mut self, disk: &Arc<Disk>, shard: usize) -> Result<(), DiskFull> {
-        let runs = &self.shards[shard];
+    /// Each shard that needs a merge, with the first run of that. All its runs are merged if a third of their rows have
+    /// been removed. If they are only too many, the newest are, back to one that is larger than all those together.
+    fn due_merges(&self) -> impl Iterator<Item = (usize, usize)> {
         let total = |runs: &[Run], each: fn(&Run) -> usize| runs.iter().map(each).sum::<usize>();
-        let first = if total(runs, Run::removed) * 2 > total(runs, Run::live) {
-            0
-        } else if runs.len() > MAX_RUNS {
+        self.shards.iter().enumerate().filter_map(move |(shard, runs)| {
+            if total(runs, Run::removed) * 2 > total(runs, Run::live) {
+                return Some((shard, 0));
+            }
             let is_larger = |at: &usize| runs[*at].live() > total(&runs[at + 1..], Run::live);
-            (0..runs.len() - 2).rfind(is_larger).map_or(0, |larger| larger + 1)
-        } else {
-            return Ok(());
-        };
-        self.rewrite(disk, shard, first, self.shards.len())
+            (runs.len() > MAX_RUNS)
+                .then(|| (shard, (0..runs.len() - 2).rfind(is_larger).map_or(0, |it| it + 1)))
+        })
     }
 
     /// Replaces a shard's runs from the `first` on, and leaves this number of `shards`.
     fn rewrite(
         &mut self,
         disk: &Arc<Disk>,
-        shard: usize,
-        first: usize,
+        (shard, first): (usize, usize),
         shards: usize,
-    ) -> Result<(), DiskFull> {
-        let old = Vec::from_iter(self.shards[shard][first..].iter().map(|it| (it, it.read_all())));
+        urgency: Urgency,
+    ) -> Result<(), DiskError> {
+        assert!(self.fetched.get_mut().rows.is_empty(), "runs change under fetched rows");
+        let runs = &self.shards[shard][first..];
+        runs.iter().for_each(Run::prefetch_all);
+        let mut patience = (urgency != Urgency::Waits).then_some(Duration::ZERO);
+        let old = runs.iter().map(|run| Some((run, run.read_all(patience.as_mut())?)));
+        let old = old.collect::<Option<Vec<_>>>().ok_or(DiskError::Busy)?;
         let rows = self.with_hashes(old.iter().flat_map(|(run, bytes)| run.live_rows(bytes)));
         let new = write_runs(disk, rows, shards)?;
         let old = self.shards[shard].drain(first..);
@@ -213,7 +231,7 @@ fn write_runs(
     disk: &Arc<Disk>,
     mut rows: Vec<(u64, Record)>,
     shards: usize,
-) -> Result<Vec<(usize, Run)>, DiskFull> {
+) -> Result<Vec<(usize, Run)>, DiskError> {
     let shard_of = |row: &(u64, Record)| page_for(row.0, shards);
     rows.sort_unstable_by_key(shard_of);
     let shares = rows.chunk_by_mut(|a, b| shard_of(a) == shard_of(b));

@@ -6,10 +6,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::disk::{BLOCK_BYTES, Disk, DiskFull, Extent};
+use crate::model::disk::{BLOCK_BYTES, Disk, DiskError, Extent, Urgency};
 use crate::model::encoding::{append_bytes, read_all};
 use crate::state::records::Record;
 
@@ -36,7 +37,7 @@ pub(super) struct Run {
 
 impl Run {
     /// Takes at least one row, with its hash.
-    pub(super) fn write(disk: &Arc<Disk>, rows: &mut [(u64, Record)]) -> Result<Self, DiskFull> {
+    pub(super) fn write(disk: &Arc<Disk>, rows: &mut [(u64, Record)]) -> Result<Self, DiskError> {
         rows.sort_unstable_by_key(|(hash, _)| order(*hash));
         let (mut bytes, mut blocks) = (Vec::new(), Vec::new());
         for (first_row, (hash, record)) in (0..).zip(&*rows) {
@@ -53,7 +54,8 @@ impl Run {
             block.checksum = xxh3_64(bytes);
         }
         let tags = rows.iter().map(|(hash, _)| tag(*hash)).collect();
-        Ok(Self { extent: disk.write(&bytes)?, blocks: blocks.into(), tags, live: rows.len() })
+        let extent = disk.write(bytes.into(), Urgency::Usual)?;
+        Ok(Self { extent, blocks: blocks.into(), tags, live: rows.len() })
     }
 
     pub(super) fn live(&self) -> usize {
@@ -83,21 +85,31 @@ impl Run {
     }
 
     pub(super) fn prefetch(&self, row: usize) {
-        self.extent.disk.device.prefetch(self.extent.blocks.start + self.block_of(row) as u32);
+        let at = self.block_of(row);
+        self.extent.prefetch(at..at + 1);
     }
 
-    pub(super) fn read_row<T>(&self, row: usize, take: impl FnOnce(Record) -> T) -> T {
+    pub(super) fn prefetch_all(&self) {
+        self.extent.prefetch(0..self.blocks.len());
+    }
+
+    /// Here and below, only a read with a `patience` can come back with nothing.
+    pub(super) fn read_row<T>(
+        &self,
+        row: usize,
+        patience: Option<&mut Duration>,
+        take: impl FnOnce(Record) -> T,
+    ) -> Option<T> {
         let (at, mut bytes) = (self.block_of(row), [0; BLOCK_BYTES]);
-        self.read(at, &mut bytes);
+        self.read(at, &mut bytes, patience)?;
         let record = records(&bytes).nth(row - self.blocks[at].first_row as usize);
-        take(record.expect("the block has its checksum"))
+        Some(take(record.expect("the block has its checksum")))
     }
 
     /// All its blocks, for [`live_rows`](Self::live_rows).
-    pub(super) fn read_all(&self) -> Vec<u8> {
+    pub(super) fn read_all(&self, patience: Option<&mut Duration>) -> Option<Vec<u8>> {
         let mut bytes = vec![0; self.blocks.len() * BLOCK_BYTES];
-        self.read(0, &mut bytes);
-        bytes
+        self.read(0, &mut bytes, patience).map(|()| bytes)
     }
 
     pub(super) fn live_rows<'a>(&self, all: &'a [u8]) -> impl Iterator<Item = Record<'a>> {
@@ -108,15 +120,24 @@ impl Run {
     }
 
     /// It tries twice, since the fault may have been on the way and not on the disk.
-    fn read(&self, first: usize, bytes: &mut [u8]) {
-        let (device, start) = (&self.extent.disk.device, self.extent.blocks.start + first as u32);
+    fn read(
+        &self,
+        first: usize,
+        bytes: &mut [u8],
+        mut patience: Option<&mut Duration>,
+    ) -> Option<()> {
         let is_intact = |bytes: &[u8]| {
             let mut blocks = bytes.chunks(BLOCK_BYTES).zip(&self.blocks[first..]);
             blocks.all(|(bytes, block)| xxh3_64(bytes) == block.checksum)
         };
-        if !(0..2).any(|_| device.read(start, bytes) && is_intact(bytes)) {
-            device.give_up(start);
+        for _ in 0..2 {
+            match self.extent.read(first, bytes, patience.as_deref_mut()) {
+                Ok(()) if is_intact(bytes) => return Some(()),
+                Err(DiskError::Busy) => return None,
+                _ => {}
+            }
         }
+        self.extent.give_up(first)
     }
 
     fn block_of(&self, row: usize) -> usize {

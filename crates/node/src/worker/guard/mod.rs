@@ -231,9 +231,9 @@ impl CallGuard {
     }
 
     /// For a fault that is the machine's, whichever call is running.
-    pub(super) fn restart_without_blame(&self) -> ! {
+    pub(super) fn restart_without_blame(&self, variables: &[(&str, &str)]) -> ! {
         self.crash_marker.leave();
-        replace_process()
+        watchdog::replace_process_with(variables)
     }
 
     /// Each run of the next epochs leaves a crash marker.

@@ -197,6 +197,11 @@ pub(in crate::worker) static IS_STOPPING: AtomicBool = AtomicBool::new(false);
 
 /// Restarts the program with the same arguments. The cluster sees that as a crash.
 pub(in crate::worker) fn replace_process() -> ! {
+    replace_process_with(&[])
+}
+
+/// The same, with these variables added to its environment.
+pub(super) fn replace_process_with(variables: &[(&str, &str)]) -> ! {
     crate::logging::flush();
     if IS_STOPPING.load(Relaxed) {
         // A new process would forget that, and take partitions again. `exit` would run the handler
@@ -207,6 +212,7 @@ pub(in crate::worker) fn replace_process() -> ! {
     // it is the fallback.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
+    command.envs(variables.iter().copied());
     let mut words = std::env::args_os();
     let error = command.arg0(words.next().unwrap_or_default()).args(words).exec();
     tracing::error!(%error, "cannot restart this worker");

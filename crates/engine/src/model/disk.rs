@@ -5,43 +5,76 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 /// The least that is read. Disks and the kernel's cache read no less.
 pub const BLOCK_BYTES: usize = 4 << 10;
+
+/// What it takes to read the blocks of one write. Only memory has it.
+pub type WriteKey = [u8; 16];
 
 /// Numbered blocks that last no longer than the process. Any thread may use them.
 ///
 /// Nothing that a device does can change an epoch's outcome: the engine checks each block against a
 /// checksum in memory, and does not go on without a block that it needs.
 pub trait Device: Send + Sync {
-    /// Writes whole blocks from `first` on. Returns false if it could not, as when the disk is full.
-    fn write(&self, first: u32, bytes: &[u8]) -> bool;
+    /// Whether it has caught up with earlier writes. Ask before each batch of them.
+    fn is_ready(&self, urgency: Urgency) -> Result<(), DiskError>;
 
-    /// Begins to fetch a block that is about to be read, and does not wait for it.
-    fn prefetch(&self, block: u32);
+    /// Takes bytes for the blocks from `first` on, and does not wait for the disk. They can be read at once.
+    fn write(&self, first: u32, bytes: Bytes, urgency: Urgency) -> Result<WriteKey, DiskError>;
 
-    /// Reads whole blocks from `first` on. Returns false if it could not.
-    fn read(&self, first: u32, bytes: &mut [u8]) -> bool;
+    /// That write will not be read again.
+    fn forget(&self, key: &WriteKey);
+
+    /// Begins to fetch blocks that are about to be read, and does not wait for them.
+    fn prefetch(&self, blocks: Range<u32>);
+
+    /// Reads some of one write, from the block `first` on. With a `patience`, it waits no longer than that, and
+    /// takes from it the time that it has waited.
+    fn read(
+        &self,
+        key: &WriteKey,
+        first: u32,
+        bytes: &mut [u8],
+        patience: Option<&mut Duration>,
+    ) -> Result<(), DiskError>;
 
     /// Ends the worker as a crash would, since a block is unreadable or damaged. Standbys and the
     /// store have its rows.
     fn give_up(&self, block: u32) -> !;
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// The store has these bytes too, so they get only the time and the space that rows leave.
+    Optional,
+    /// It can be tried again later.
+    Usual,
+    /// It waits for a slow disk.
+    Waits,
+}
+
+/// Whatever was meant for the disk is still in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskError {
+    /// It is full or broken.
+    Failed,
+    /// It would have had to wait.
+    Busy,
+}
+
 /// Where partitions put the rows for which memory has no room.
 pub struct Disk {
-    pub(super) device: Box<dyn Device>,
+    pub(crate) device: Box<dyn Device>,
     free: Mutex<FreeBlocks>,
     /// The memory that is left for rows, and what the loads in progress have taken of that.
     room: AtomicUsize,
     loading: AtomicUsize,
 }
-
-/// The disk took no more. The rows that were meant for it are still in memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DiskFull;
 
 impl Disk {
     pub fn new(device: impl Device + 'static) -> Arc<Self> {
@@ -61,39 +94,71 @@ impl Disk {
         self.room.store(bytes, Relaxed);
     }
 
-    pub(super) fn write(self: &Arc<Self>, bytes: &[u8]) -> Result<Extent, DiskFull> {
-        let count = u32::try_from(bytes.len() / BLOCK_BYTES).map_err(|_| DiskFull)?;
-        let blocks = self.free.lock().take(count).ok_or(DiskFull)?;
-        let extent = Extent { disk: Arc::clone(self), blocks };
-        self.device.write(extent.blocks.start, bytes).then_some(extent).ok_or(DiskFull)
+    pub(crate) fn write(
+        self: &Arc<Self>,
+        bytes: Bytes,
+        urgency: Urgency,
+    ) -> Result<Extent, DiskError> {
+        let count = u32::try_from(bytes.len().div_ceil(BLOCK_BYTES)).ok();
+        let blocks = count.and_then(|it| self.free.lock().take(it)).ok_or(DiskError::Failed)?;
+        let written = self.device.write(blocks.start, bytes, urgency);
+        let key = written.inspect_err(|_| self.free.lock().add(blocks.clone()))?;
+        Ok(Extent { disk: Arc::clone(self), blocks, key })
     }
 }
 
-/// Consecutive blocks, which are free again once it is dropped.
-pub(super) struct Extent {
-    pub(super) disk: Arc<Disk>,
-    pub(super) blocks: Range<u32>,
+/// The blocks of one write. Once it is dropped they are free again, and nobody can read what they hold.
+pub(crate) struct Extent {
+    disk: Arc<Disk>,
+    blocks: Range<u32>,
+    key: WriteKey,
+}
+
+impl Extent {
+    /// Blocks are counted from its first, here and below.
+    pub(crate) fn prefetch(&self, Range { start, end }: Range<usize>) {
+        self.disk.device.prefetch(self.block(start)..self.block(end));
+    }
+
+    pub(crate) fn read(
+        &self,
+        first: usize,
+        bytes: &mut [u8],
+        patience: Option<&mut Duration>,
+    ) -> Result<(), DiskError> {
+        self.disk.device.read(&self.key, self.block(first), bytes, patience)
+    }
+
+    pub(crate) fn give_up(&self, first: usize) -> ! {
+        self.disk.device.give_up(self.block(first))
+    }
+
+    fn block(&self, at: usize) -> u32 {
+        assert!(at <= self.blocks.len(), "a block of another write");
+        self.blocks.start + at as u32
+    }
 }
 
 impl Drop for Extent {
     fn drop(&mut self) {
+        self.disk.device.forget(&self.key);
         self.disk.free.lock().add(self.blocks.clone());
     }
 }
 
 /// One load's part of the memory that is left for rows.
-pub(in crate::state) struct LoadShare {
-    pub(in crate::state) disk: Arc<Disk>,
+pub(crate) struct LoadShare {
+    pub(crate) disk: Arc<Disk>,
     bytes: usize,
 }
 
 impl LoadShare {
-    pub(in crate::state) fn new(disk: Arc<Disk>) -> Self {
+    pub(crate) fn new(disk: Arc<Disk>) -> Self {
         Self { disk, bytes: 0 }
     }
 
     /// Notes what this load holds now. Returns whether all loads together fit.
-    pub(in crate::state) fn fits(&mut self, bytes: usize) -> bool {
+    pub(crate) fn fits(&mut self, bytes: usize) -> bool {
         let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
         let total = self.disk.loading.fetch_add(change, Relaxed).wrapping_add(change);
         total <= self.disk.room.load(Relaxed)
