@@ -12,6 +12,9 @@ use crate::additions::nudge_clocks;
 use crate::world::World;
 use crate::{Run, events, scenario, timers};
 
+/// With this bit, the disks also stall.
+pub const SLOW_DISK_SEEDS: u64 = 1 << 6;
+
 /// Runs one seed. `trace` prints what happens.
 pub fn disks(seed: u64, trace: bool) -> Run {
     let has_timers = seed.is_multiple_of(2);
@@ -20,6 +23,7 @@ pub fn disks(seed: u64, trace: bool) -> Run {
             timers::add_timers(world, seed);
         }
         world.config.settings.row_bytes = [0, 0, 0, 300][world.below(4)];
+        world.config.has_slow_disks = seed & SLOW_DISK_SEEDS != 0;
         (world.config.has_disks, world.config.has_additions) = (true, true);
     };
     let play = async move |world: Rc<World>| {
@@ -44,7 +48,8 @@ pub(crate) async fn trouble(world: &World, device: &MemoryDevice) {
             3 => (0, 0, 5),
             _ => (0, 0, 0),
         };
-        let is_busy = [0, 0, 0, 1, 2, 10][world.below(6)] * u64::from(world.is_fault_period());
+        let may_stall = world.config.has_slow_disks && world.is_fault_period();
+        let is_busy = if may_stall { [0, 0, 1, 2, 3, 10][world.below(6)] } else { 0 };
         {
             let it = &mut *device.lock();
             it.is_busy_one_time_in = is_busy;

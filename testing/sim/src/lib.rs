@@ -76,7 +76,7 @@ pub use crate::additions::additions;
 pub use crate::bursts::bursts;
 pub use crate::census::{Census, census};
 pub use crate::deletions::deletions;
-pub use crate::disks::disks;
+pub use crate::disks::{SLOW_DISK_SEEDS, disks};
 pub use crate::erasures::erasures;
 pub use crate::events::events;
 pub use crate::fickle::fickle;

@@ -43,6 +43,7 @@ pub(crate) struct RunConfig {
     pub(crate) has_helpers: bool,
     /// See [`disks`](mod@crate::disks).
     pub(crate) has_disks: bool,
+    pub(crate) has_slow_disks: bool,
     pub(crate) latency: Duration,
     pub(crate) log_latency: Duration,
     pub(crate) store_latency: Duration,
@@ -142,6 +143,7 @@ impl RunConfig {
             streams: 0,
             has_helpers: false,
             has_disks: false,
+            has_slow_disks: false,
             has_additions: false,
             extension: None,
             has_room: false,

@@ -44,6 +44,18 @@ fn rows_on_faulty_disks_keep_every_promise() {
 }
 
 #[test]
+fn rows_on_disks_that_stall_keep_every_promise() {
+    use epochwright_sim::{HANDOVER_SEEDS, SLOW_DISK_SEEDS};
+    for kind in [0, MAP_SEEDS | ROOMY_SEEDS, HANDOVER_SEEDS | ROOMY_SEEDS] {
+        let first = kind | SLOW_DISK_SEEDS;
+        let survey = survey_of(epochwright_sim::disks, first..first + 32, 5);
+        assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+        let counts = survey.counts;
+        assert!(counts["reads from disks"] >= 500, "{counts:#?}");
+    }
+}
+
+#[test]
 fn callers_are_kept_through_faults() {
     keep_every_promise(CALLER_SEEDS..CALLER_SEEDS + 8);
     keep_the_promises_of_timers(CALLER_SEEDS..CALLER_SEEDS + 8);
