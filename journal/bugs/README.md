@@ -520,6 +520,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U17](U17.md) | Two of Larkspur's tests could be disturbed from outside | fixed |
 | [U18](U18.md) | Two tests of long calls failed if evictions left one worker | fixed |
 | [U19](U19.md) | A test of stored data relied on an upgrade that had given up | fixed |
+| [U20](U20.md) | A command could die of SIGSEGV after it had done its work | fixed |
 
 ## What the fixes cost
 

@@ -28,6 +28,7 @@ mod paced_store;
 mod purge;
 mod relay;
 mod remote;
+mod runtimes;
 mod topics;
 mod tuning;
 mod upgrade;

@@ -87,7 +87,7 @@ pub(crate) fn drain_for_shutdown(worker: &Process) -> bool {
     Runtime::new().is_ok_and(|runtime| {
         let outcome =
             runtime.block_on(async { timeout(TUNING.upgrade.stop_timeout, draining).await });
-        runtime.shutdown_background();
+        crate::runtimes::end(runtime);
         matches!(outcome, Ok(Ok(())))
     })
 }
@@ -109,7 +109,7 @@ pub(crate) fn surviving_version(worker: &Process, killed: u64) -> anyhow::Result
         drop(timeout(TUNING.upgrade.timeout, decided).await);
         Ok(survivor(&cluster.current_control().await?))
     });
-    runtime.shutdown_background();
+    crate::runtimes::end(runtime);
     outcome
 }
 

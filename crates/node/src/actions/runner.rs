@@ -83,7 +83,7 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
     let actions = Builder::new_multi_thread().thread_name("actions").enable_all().build()?;
     let main = Builder::new_current_thread().enable_all().build()?;
     let stopped = main.block_on(serve(args, application, actions.handle().clone()));
-    actions.shutdown_background();
+    crate::runtimes::end(actions);
     stopped
 }
 

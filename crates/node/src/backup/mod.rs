@@ -268,7 +268,7 @@ async fn verify(source: &Source) -> anyhow::Result<()> {
 pub(crate) fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(command);
-    runtime.shutdown_background();
+    crate::runtimes::end(runtime);
     outcome
 }
 

@@ -138,7 +138,7 @@ impl ClusterArgs {
         let runtime =
             builder.thread_stack_size(Engine::DECODER_STACK_BYTES).enable_all().build()?;
         let outcome = runtime.block_on(command);
-        runtime.shutdown_background();
+        crate::runtimes::end(runtime);
         outcome
     }
 }
