@@ -41,7 +41,7 @@ pub use credentials::{Credentials, trusting, write_secret};
 pub use greeting::{FOLDER_VARIABLE, PROTOCOL};
 pub use issue::IssueArgs;
 pub use links::{Acceptor, Links};
-pub use listen::when_port_is_free;
+pub use listen::{grow_file_table, when_port_is_free};
 pub use named_tokens::{Grant, NamedTokenArgs, NamedTokens};
 pub use names::resolve;
 pub use outages::Attempt;

@@ -1,13 +1,24 @@
-//! Binds a port that a previous process may still hold.
+//! Prepares for many connections, and binds a port that a previous process may still hold.
 //!
 //! A killed process keeps its sockets until the kernel has freed its memory, which can take
 //! seconds. A supervisor may start the next process sooner.
 
 use std::io::{self, ErrorKind};
 
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::sys::resource::{Resource, getrlimit};
+use nix::unistd::close;
 use tokio::time::{Instant, sleep};
 
 use crate::tuning::TUNING;
+
+/// Makes room in the kernel for this many open files, or as many as are allowed. Otherwise the table doubles when it is
+/// full, which blocks each thread that opens a file or a connection for tens of milliseconds, or longer on a busy host.
+pub fn grow_file_table(files: usize) {
+    let allowed = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(now, _)| now as usize);
+    let last = FcntlArg::F_DUPFD(files.min(allowed).saturating_sub(1) as i32);
+    let _ = fcntl(io::stderr(), last).and_then(close);
+}
 
 /// Repeats `bind` for as long as `address` is in use, up to a timeout.
 pub async fn when_port_is_free<T, F>(address: &str, bind: impl Fn() -> F) -> io::Result<T>

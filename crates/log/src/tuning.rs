@@ -43,6 +43,8 @@ pub(crate) struct EmbeddedTuning {
     pub(crate) compression_level: i32,
     /// A smaller record fits in one packet anyway.
     pub(crate) min_packed_bytes: usize,
+    /// The server makes room for so many connections and files at its start.
+    pub(crate) expected_files: usize,
     /// How many earlier starts of the server its folder remembers.
     pub(crate) max_starts: usize,
     /// The most appends in one group commit, and the most unacknowledged appends on one connection.
@@ -76,7 +78,7 @@ pub(crate) struct ReplicaTuning {
     pub(crate) bulk_window_bytes: usize,
     /// How often the pause between failed elections doubles.
     pub(crate) max_election_doublings: u32,
-    /// A leader does not hand over before it has led this long.
+    /// Until it has led this long, a leader hands over only for a large gain in speed.
     pub(crate) min_tenure: Duration,
     /// The least and the most time for which a leader answers later than a follower, before it hands over.
     pub(crate) patience: Range<Duration>,
@@ -148,6 +150,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         append_overhead_bytes: 256,
         compression_level: 1,
         min_packed_bytes: 1024,
+        expected_files: 1 << 16,
         max_starts: 100,
         max_group: 4096,
         segment_bytes: 32 << 20,

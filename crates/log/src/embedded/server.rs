@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use epochwright_link::{Links, when_port_is_free};
+use epochwright_link::{Links, grow_file_table, when_port_is_free};
+use nix::sys::socket::{self, Backlog};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -26,6 +27,7 @@ use crate::{DEFAULT_SHARDS, LogAddress};
 /// Serves until the process is killed, which is safe at any moment. On SIGTERM, a leader first hands over.
 pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
     let settings = args.settings()?;
+    grow_file_table(TUNING.embedded.expected_files);
     let threads = if settings.replication.is_some() { TUNING.replica.threads } else { 4 };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -105,6 +107,8 @@ impl Server {
         let listener = when_port_is_free(&listen, || TcpListener::bind(&listen))
             .await
             .map_err(|error| explain(error, format!("cannot listen on {listen}")))?;
+        // All clients come to a new leader at once. One that finds the queue full would try again after a second.
+        socket::listen(&listener, Backlog::MAXCONN)?;
         let (store, replica) = match &backend {
             Backend::Lone(lone) => (lone.store.clone(), None),
             Backend::Replica(replica) => (replica.store().clone(), Some(replica.clone())),

@@ -12,6 +12,7 @@ mod probes;
 mod replica_chaos;
 mod replica_congestion;
 mod replica_disks;
+mod replica_elections;
 mod replica_limits;
 mod replica_network;
 mod replica_room;

@@ -88,9 +88,13 @@ async fn it_stops_also_while_followers_are_frozen() {
 async fn the_lead_leaves_a_replica_that_is_late() {
     let (replicas, links) = behind_their_own_links().await;
     let (log, traffic) = (replicas.client().await, Traffic::start(&replicas.address()).await);
+    let are_timed = async || log.replicas().iter().all(|it| it.round_trip.is_some());
+    eventually("all round trips", are_timed).await;
     let [late, ..] = replicas.await_health().await;
     links[late].set_delay(Duration::from_millis(25));
+    let began = Instant::now();
     eventually("another leader", async || leader(&*log).is_some_and(|it| it != late)).await;
+    println!("it led for {:.2?} more", began.elapsed());
     traffic.check(&replicas.address()).await;
 }
 

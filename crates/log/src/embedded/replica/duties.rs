@@ -14,6 +14,7 @@ use super::peers::PeerRequest;
 use super::seats::{REPLICAS, Seat};
 use super::{Raft, Replica};
 use crate::embedded::room::Room;
+use crate::embedded::service::Service;
 use crate::embedded::topics::Replicas;
 use crate::tuning::TUNING;
 
@@ -40,6 +41,7 @@ impl Replica {
         };
         tokio::select! {
             Err(error) = work => tracing::error!("the replica starts again: {error:#}"),
+            never = self.notice_own_stalls() => match never {},
             () = self.await_rebuild() => return,
             () = self.await_overdue_purge() => tracing::warn!("the replica starts again, to free its disk"),
         }
@@ -111,7 +113,11 @@ impl Replica {
 
     pub(super) fn resign(&self) {
         if let Some(leader) = self.leader.send_replace(None) {
-            tracing::info!("this replica no longer leads the log");
+            let has_handed_over = leader.intake().is_closed();
+            tracing::info!(has_handed_over, "this replica no longer leads the log");
+            if !has_handed_over {
+                self.silence().double_limit();
+            }
             leader.deposed.cancel();
         }
     }

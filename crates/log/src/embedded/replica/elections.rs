@@ -11,22 +11,38 @@
 //! Two that stand in the same term do not split the vote, since the library prefers the higher number.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
+use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::command::{LogId, Types, Vote};
 use super::peers::PeerRequest;
+use super::silence::Silence;
 use super::{Raft, Replica};
 use crate::embedded::service::Service;
 use crate::tuning::TUNING;
 
 impl Replica {
+    pub(super) fn silence(&self) -> MutexGuard<'_, Silence> {
+        let mut silence = self.silence.lock();
+        silence.advance(Instant::now());
+        silence
+    }
+
+    pub(super) async fn notice_own_stalls(&self) -> Infallible {
+        loop {
+            sleep(TUNING.replica.heartbeat).await;
+            drop(self.silence());
+        }
+    }
+
     /// Each election that fails doubles the wait for the next.
     pub(super) async fn stand_when_due(&self, raft: &Raft) -> anyhow::Result<Infallible> {
         let (tuning, mut failures) = (&TUNING.replica, 0);
-        self.silence.lock().restart(Instant::now());
+        self.silence().restart(Instant::now());
         loop {
             // Raft reports a vote only once it is synced, which is too late here.
             let (vote, deadline) = (self.archive.journal.newest().0, self.deadline());
@@ -34,14 +50,15 @@ impl Replica {
                 failures = 0;
             }
             if Instant::now() + tuning.canvass_ahead < deadline {
-                // A leader's deadline is far off, and comes closer if it is deposed.
-                let soon = Instant::now() + tuning.election_timeout.start;
+                // The deadline comes closer if a leader is deposed, or a peer misses it too.
+                let soon = Instant::now() + tuning.heartbeat;
                 sleep_until(soon.min(deadline - tuning.canvass_ahead)).await;
             } else if self.bar.lock().is_none()
                 && self.canvass().await
                 && self.gives_up().await
                 && self.archive.journal.newest().0 == vote
             {
+                self.log_silence(vote, "standing for election, since two replicas miss the leader");
                 raft.trigger().elect(false).await?;
                 let pause = tuning.election_timeout.start * (1 << failures);
                 failures = tuning.max_election_doublings.min(failures + 1);
@@ -60,7 +77,8 @@ impl Replica {
         let pause = TUNING.replica.heartbeat;
         let ask = async |peer| loop {
             self.peers.open_spares(peer, self.health.stopping.clone());
-            let request = PeerRequest::Canvass(self.archive.journal.newest().1);
+            let limit = self.silence().own_limit();
+            let request = PeerRequest::Canvass(self.archive.journal.newest().1, limit);
             if let Ok(true) = self.peers.ask(peer, &request).await {
                 return;
             }
@@ -75,25 +93,43 @@ impl Replica {
         tokio::select! { () = ask(one) => true, () = ask(other) => true, () = heard => false }
     }
 
-    /// The answer to a canvass by a peer whose journal ends with `last`.
-    pub(super) async fn would_vote_for(&self, last: Option<LogId>) -> bool {
+    /// The answer to a canvass by a peer whose journal ends with `last`, and who gives up after `limit`.
+    pub(super) async fn would_vote_for(&self, last: Option<LogId>, limit: Duration) -> bool {
+        self.silence().note_peer_limit(limit);
         // A replica that returns from an outage has missed a leader that may be well. If it agreed at once,
         // the peer's briefest doubt would depose that one.
         let is_behind = last > self.archive.journal.newest().1;
-        if is_behind && !self.silence.lock().has_heard_lately(Instant::now()) {
+        if is_behind && !self.silence().has_heard_lately(Instant::now()) {
             sleep(TUNING.replica.election_timeout.end / 2).await;
         }
-        self.gives_up().await && self.may_help(last) && last >= self.archive.journal.newest().1
+        let (has_given_up, (vote, own)) = (self.gives_up().await, self.archive.journal.newest());
+        let agrees = has_given_up && self.may_help(last) && last >= own;
+        if agrees {
+            self.log_silence(vote, "agreeing to an election, since two replicas miss the leader");
+        }
+        agrees
+    }
+
+    fn log_silence(&self, vote: Option<Vote>, message: &str) {
+        let (silence, limit) = {
+            let silence = self.silence();
+            (silence.length(), silence.own_limit())
+        };
+        let (term, replica) = vote.map(|it| (it.leader_id.term, it.leader_id.node_id)).unzip();
+        let had_won = vote.is_some_and(|it| it.committed);
+        tracing::info!(term, replica, had_won, ?silence, ?limit, "{message}");
     }
 
     pub(super) fn may_help(&self, last: Option<LogId>) -> bool {
         self.bar.lock().is_none_or(|bar| bar.is_met_by(last))
     }
 
-    /// Waits for the deadline. Returns false if the leader was heard meanwhile.
+    /// Waits for the deadline, which a peer may bring closer. Returns false if the leader was heard meanwhile.
     async fn gives_up(&self) -> bool {
-        let deadline = self.deadline();
-        sleep_until(deadline).await;
+        let first = self.deadline();
+        while let Some(left) = first.min(self.deadline()).checked_duration_since(Instant::now()) {
+            sleep(left.min(TUNING.replica.heartbeat)).await;
+        }
         self.deadline() <= Instant::now()
     }
 
@@ -107,7 +143,7 @@ impl Replica {
         // One that hands over sends no heartbeats, and its heir may fail.
         let is_leaving = self.leader.borrow().as_ref().is_some_and(|it| it.intake().is_closed());
         let (voted, now) = (self.archive.journal.vote_stored_at(), Instant::now());
-        let mut silence = self.silence.lock();
+        let mut silence = self.silence();
         silence.restart(voted.unwrap_or(now));
         if let Some(answered) = answered {
             silence.restart(now - openraft::Instant::elapsed(&*answered));
@@ -118,7 +154,7 @@ impl Replica {
     /// Notes a message of a leader with this vote, before Raft has got to it.
     pub(super) fn hear(&self, leader: Vote) {
         let is_current = Some(leader) >= self.archive.journal.newest().0;
-        let mut silence = self.silence.lock();
+        let mut silence = self.silence();
         silence.measure(leader, Instant::now());
         if is_current {
             silence.restart(Instant::now());

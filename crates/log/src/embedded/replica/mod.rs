@@ -94,8 +94,8 @@ pub(super) struct Replica {
     /// Set whenever the leader asks about that.
     was_asked: AtomicBool,
     round_trips: Mutex<RoundTrips>,
-    /// For how long it may be late as the next leader, if the present one has chosen it.
-    inherited_patience: Mutex<Option<Duration>>,
+    /// For how long it may be late as the next leader, if the present one has chosen it, and when that was.
+    inherited_patience: Mutex<Option<(Duration, Instant)>>,
     erased_before: AtomicU64,
     /// The holder of its seat that the operator has told it to replace.
     replaces: Option<String>,

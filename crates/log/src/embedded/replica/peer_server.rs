@@ -65,8 +65,8 @@ impl Replica {
                     self.was_asked.store(true, Ordering::SeqCst);
                     outgoing.send(&self.is_wanted()).await?
                 }
-                PeerRequest::Canvass(last) => {
-                    outgoing.send(&(raft.is_ok() && self.would_vote_for(last).await)).await?
+                PeerRequest::Canvass(last, limit) => {
+                    outgoing.send(&(raft.is_ok() && self.would_vote_for(last, limit).await)).await?
                 }
                 PeerRequest::Vote(request) if !self.may_help(request.last_log_id) => {
                     let (vote, last) = self.archive.journal.newest();

@@ -60,8 +60,9 @@ pub(super) enum PeerRequest {
     Erased,
     /// Answered with whether a client has lately asked this follower to take over.
     IsWanted,
-    /// Answered with whether the peer would [vote](super::elections) for a journal with this end.
-    Canvass(Option<LogId>),
+    /// Answered with whether the peer would [vote](super::elections) for a journal with this end. The time is
+    /// the sender's limit for the leader's silence.
+    Canvass(Option<LogId>, Duration),
     Vote(VoteRequest<Types>),
     Heartbeat(AppendEntriesRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),

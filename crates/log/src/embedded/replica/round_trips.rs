@@ -5,6 +5,7 @@
 //! journal/best-leader.md has the measurements.
 
 use std::convert::Infallible;
+use std::fmt;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
@@ -18,19 +19,40 @@ use crate::tuning::TUNING;
 /// A mean follows about this many echoes, which take nearly a second.
 const ECHOES: u32 = 32;
 /// A smaller gain is not worth the pause of a transfer, and is near the precision of the timers.
-const LEAST_GAIN: Duration = Duration::from_micros(1500);
+pub(super) const LEAST_GAIN: Duration = Duration::from_micros(1500);
+/// More than any one stall adds to a mean.
+pub(super) const LARGE_GAIN: Duration = Duration::from_millis(5);
 
 /// For each replica, the mean round trip to the next one, unless that does not answer.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RoundTrips([Option<Duration>; REPLICAS]);
 
-impl RoundTrips {
-    fn add(&mut self, own: usize, echo: Duration) {
+/// The echoes of one connection.
+#[derive(Default)]
+struct Echoes {
+    count: u32,
+    mean: Duration,
+}
+
+impl Echoes {
+    /// Returns their mean, once no single one decides it.
+    fn add(&mut self, echo: Duration) -> Option<Duration> {
         // The elections deal with a longer silence.
         let echo = echo.min(TUNING.replica.election_timeout.start);
-        self.0[own] = Some(self.0[own].map_or(echo, |mean| (mean * (ECHOES - 1) + echo) / ECHOES));
+        self.count = ECHOES.min(self.count + 1);
+        self.mean = (self.mean * (self.count - 1) + echo) / self.count;
+        (self.count == ECHOES).then_some(self.mean)
     }
+}
 
+impl fmt::Display for RoundTrips {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let means = self.0.map(Option::unwrap_or_default);
+        write!(f, "the round trips from each replica to the next take {means:.1?}")
+    }
+}
+
+impl RoundTrips {
     /// Notes the mean that `peer` has measured, and returns that of `own`.
     pub(super) fn swap(
         &mut self,
@@ -46,13 +68,13 @@ impl RoundTrips {
         self.0[replica]
     }
 
-    /// The follower that would be a clearly quicker leader.
-    pub(super) fn better_than(&self, leader: usize) -> Option<usize> {
+    /// The follower that would be a clearly quicker leader, and by at least `gain`.
+    pub(super) fn better_than(&self, leader: usize, gain: Duration) -> Option<usize> {
         let [next, last] = [1, 2].map(|step| (leader + step) % REPLICAS);
         let (to_next, between, to_last) = (self.0[leader]?, self.0[next]?, self.0[last]?);
         let (quicker, to_slower) =
             if to_next < to_last { (next, to_last) } else { (last, to_next) };
-        (to_slower > between * 5 / 4 + LEAST_GAIN).then_some(quicker)
+        (to_slower > between * 5 / 4 + gain).then_some(quicker)
     }
 }
 
@@ -60,7 +82,7 @@ impl Replica {
     pub(super) async fn time_round_trips(&self) -> anyhow::Result<Infallible> {
         let (own, [next, _]) = (self.peers.own, self.peers.others());
         loop {
-            let mut connection = self.peers.dial(next).await;
+            let (mut connection, mut echoes) = (self.peers.dial(next).await, Echoes::default());
             while let Ok(connection) = &mut connection {
                 // It counts from when it was due, so this machine's stalls weigh as much as the other's.
                 let due =
@@ -70,7 +92,7 @@ impl Replica {
                 let answer = within(TUNING.embedded.heartbeat, exchange(connection, &request));
                 let Ok(mean) = answer.await else { break };
                 let mut round_trips = self.round_trips.lock();
-                round_trips.add(own, due.elapsed());
+                round_trips.0[own] = echoes.add(due.elapsed());
                 round_trips.swap(own, next, mean);
             }
             *self.round_trips.lock() = RoundTrips::default();
@@ -83,7 +105,8 @@ impl Replica {
 fn only_a_leader_that_is_clearly_later_than_a_follower_has_a_better_one() {
     let better = |lateness_ms: [u64; REPLICAS], leader| {
         let pair = |it: usize| 2 + lateness_ms[it] + lateness_ms[(it + 1) % REPLICAS];
-        RoundTrips([0, 1, 2].map(|it| Some(Duration::from_millis(pair(it))))).better_than(leader)
+        RoundTrips([0, 1, 2].map(|it| Some(Duration::from_millis(pair(it)))))
+            .better_than(leader, LEAST_GAIN)
     };
     for (lateness_ms, for_each_leader) in [
         ([0, 0, 0], [None, None, None]),
@@ -97,5 +120,9 @@ fn only_a_leader_that_is_clearly_later_than_a_follower_has_a_better_one() {
         assert_eq!([0, 1, 2].map(|leader| better(lateness_ms, leader)), for_each_leader);
     }
     let late = Some(Duration::from_secs(1));
-    assert_eq!(RoundTrips([late, None, late]).better_than(0), None, "a follower is away");
+    assert_eq!(
+        RoundTrips([late, None, late]).better_than(0, LEAST_GAIN),
+        None,
+        "a follower is away"
+    );
 }

@@ -11,11 +11,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
 use super::leader::{Leader, not_leading};
 use super::peers::PeerRequest;
+use super::round_trips::{LARGE_GAIN, LEAST_GAIN};
 use crate::LogError;
 use crate::embedded::service::Service;
 use crate::embedded::wire::within;
@@ -25,30 +26,37 @@ use crate::tuning::TUNING;
 ///
 /// Leading is work, and can itself make a machine late. A leader that is late from its start shows that the
 /// transfer has not helped, so its heir gets eight times its patience, until it has outlasted that.
+/// An election picks any replica, so a winner that is late shows nothing of the kind.
 struct Lateness {
-    patience: Duration,
+    /// `None` for the winner of an election.
+    inherited: Option<Duration>,
     tenure: Duration,
     /// It grows while the leader is late, and shrinks while it is not.
     late_for: Duration,
 }
 
 impl Lateness {
-    fn new(patience: Duration) -> Lateness {
-        Lateness { patience, tenure: Duration::ZERO, late_for: Duration::ZERO }
+    fn new(inherited: Option<Duration>) -> Lateness {
+        Lateness { inherited, tenure: Duration::ZERO, late_for: Duration::ZERO }
+    }
+
+    /// By how much an heir must be quicker. A new leader is busy with its clients' connections.
+    fn least_gain(&self) -> Duration {
+        if self.tenure < TUNING.replica.min_tenure { LARGE_GAIN } else { LEAST_GAIN }
     }
 
     /// Returns the heir's patience, if it is time for one.
     fn pass(&mut self, time: Duration, is_late: bool) -> Option<Duration> {
         let (least, most) = (TUNING.replica.patience.start, TUNING.replica.patience.end);
         self.tenure += time;
-        let has_helped = self.tenure > TUNING.replica.min_tenure + 2 * self.patience;
-        let patience = if has_helped { least } else { self.patience };
+        let unproven =
+            self.inherited.filter(|it| self.tenure <= TUNING.replica.min_tenure + 2 * *it);
+        let patience = unproven.unwrap_or(least);
         self.late_for = match is_late {
             true => patience.min(self.late_for + time),
             false => self.late_for.saturating_sub(time),
         };
-        (self.late_for >= patience && self.tenure >= TUNING.replica.min_tenure)
-            .then(|| if has_helped { least } else { most.min(8 * patience) })
+        (self.late_for >= patience).then(|| unproven.map_or(least, |it| most.min(8 * it)))
     }
 }
 
@@ -58,15 +66,23 @@ impl Replica {
             (self.leader.subscribe(), TUNING.replica.election_timeout.start);
         loop {
             let Some(leader) = leaders.wait_for(Option::is_some).await?.clone() else { continue };
-            let patience = self.inherited_patience.lock().take();
-            let mut lateness = Lateness::new(patience.unwrap_or(TUNING.replica.patience.start));
+            // An older one is left from a transfer that came to nothing.
+            let inherited = self.inherited_patience.lock().take();
+            let inherited = inherited.filter(|(_, at)| at.elapsed() < TUNING.timeout);
+            let (mut lateness, mut looked) = (Lateness::new(inherited.unzip().0), Instant::now());
             while leader.deposed.run_until_cancelled(sleep(interval)).await.is_some() {
-                let better = self.round_trips.lock().better_than(self.peers.own);
-                let patience = lateness.pass(interval, better.is_some());
+                let round_trips = *self.round_trips.lock();
+                let better = round_trips.better_than(self.peers.own, lateness.least_gain());
+                // A late leader's timers are late too. But one long stall is no lasting lateness.
+                let time = std::mem::replace(&mut looked, Instant::now()).elapsed();
+                let patience = lateness.pass(time.min(2 * interval), better.is_some());
                 if !self.may_lead() {
                     let _ = self.make_way_for(self.best_follower(), "its disk is failing").await;
                 } else if let Some((heir, patience)) = better.zip(patience) {
-                    let _ = self.transfer(&leader, heir, patience, "it answers sooner").await;
+                    let reason = format!("it answers sooner: {round_trips}");
+                    if let Err(error) = self.transfer(&leader, heir, patience, &reason).await {
+                        tracing::info!(heir, reason, %error, "cannot hand the lead over");
+                    }
                     lateness.late_for = Duration::ZERO;
                 }
             }
@@ -139,7 +155,7 @@ impl Replica {
 
     /// The heir's answer, which it gives once its connections have had time to open.
     pub(super) async fn may_inherit(&self, patience: Duration) -> bool {
-        *self.inherited_patience.lock() = Some(patience);
+        *self.inherited_patience.lock() = Some((patience, Instant::now()));
         self.prepare_election();
         sleep(TUNING.replica.canvass_ahead).await;
         self.may_lead()
@@ -172,7 +188,7 @@ mod tests {
 
     /// After how many seconds a leader hands over, and the patience that its heir gets.
     fn tenure(patience: Duration, is_late: impl Fn(u32) -> bool) -> Option<(u32, Duration)> {
-        let mut lateness = Lateness::new(patience);
+        let mut lateness = Lateness::new(Some(patience));
         (1..10_000).find_map(|tick| Some((tick / 10, lateness.pass(TICK, is_late(tick))?)))
     }
 
@@ -184,10 +200,22 @@ mod tests {
     }
 
     #[test]
+    fn a_late_winner_of_an_election_goes_at_once_and_its_heir_starts_afresh() {
+        let mut lateness = Lateness::new(None);
+        assert_eq!(
+            (1..).find_map(|tick| Some((tick, lateness.pass(TICK, true)?))),
+            Some((5, LEAST))
+        );
+        assert_eq!(lateness.least_gain(), LARGE_GAIN);
+        lateness.pass(TUNING.replica.min_tenure, false);
+        assert_eq!(lateness.least_gain(), LEAST_GAIN);
+    }
+
+    #[test]
     fn transfers_that_do_not_help_become_rare_until_one_does() {
         let next = |patience| tenure(patience, |_| true);
         let tenures = std::iter::successors(next(LEAST), |last| next(last.1));
-        assert!(tenures.map(|it| it.0).take(5).eq([5, 5, 32, 64, 64]));
+        assert!(tenures.map(|it| it.0).take(5).eq([0, 4, 32, 64, 64]));
         assert_eq!(tenure(TUNING.replica.patience.end, |tick| tick > 3000), Some((300, LEAST)));
     }
 }
