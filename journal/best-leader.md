@@ -19,7 +19,7 @@ A transfer existed, for a failing disk or a leader that clients cannot reach. It
 The leader L makes way for F if its mean round trip to the third replica is over 1.25 times F's, plus 1.5 ms, for half a second more often than not. An echo counts from when it was due, or a replica would never see its own stalls.
 
 **Leading is work, so the leader always looks a little worse.** Under overload, each new leader would hand over again. We considered remembering each replica's lateness as a leader, but that goes stale just as the noise does.
-Instead, a leader that is late from its start multiplies by eight the time for which its heir must be late, up to 64 s. That lapses once the heir has lasted. No leader hands over in its first 5 s.
+Instead, a leader that is late from its start multiplies by eight the time for which its heir must be late, up to 64 s. That lapses once the heir has lasted. No leader handed over in its first 5 s, [which has changed](elections.md).
 
 **Our first rule was too timid.** We simulated an hour of three machines that stall for 10 to 60 ms at a time. Each stalled for 0.3, 5, 15 or 30% of the time, and drew that anew every 10 to 60 s. The leader's own work was not in it.
 

@@ -44,6 +44,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     let links = args.security.links_listening_on(&args.listen)?;
+    epochwright_link::grow_file_table(TUNING.network.expected_files);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let bound =

@@ -101,6 +101,8 @@ pub(crate) struct TopicsTuning {
 
 /// A worker's and a coordinator's connections.
 pub(crate) struct NetworkTuning {
+    /// A worker or a coordinator makes room for so many connections and files at its start.
+    pub(crate) expected_files: usize,
     /// A coordinator's pause after it failed to reach the log or to accept a connection.
     pub(crate) coordinator_retry_pause: Duration,
     /// A silent heartbeat connection is closed after this long. A live worker reconnects long
@@ -571,6 +573,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         warning_interval: Duration::from_secs(10),
     },
     network: NetworkTuning {
+        expected_files: 4096,
         max_publish_pause: Duration::from_secs(1),
         coordinator_retry_pause: Duration::from_millis(200),
         heartbeat_idle_timeout: Duration::from_secs(30),
