@@ -3,6 +3,7 @@
 use std::iter::zip;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use epochwright_cluster::{ControlLog, Preview};
@@ -28,6 +29,7 @@ pub(crate) struct Dispatcher {
     pub(crate) submissions: mpsc::Receiver<Submission>,
     pub(crate) links: mpsc::Receiver<LinkEvent>,
     pub(crate) control: watch::Receiver<ControlLog>,
+    pub(crate) has_seen_version: Arc<AtomicBool>,
     pub(crate) metrics: Arc<Metrics>,
 }
 
@@ -41,6 +43,7 @@ impl Dispatcher {
             mut submissions,
             mut links,
             mut control,
+            has_seen_version,
             metrics,
         } = self;
         let mut appends = FuturesUnordered::new();
@@ -50,6 +53,7 @@ impl Dispatcher {
         loop {
             let (now, in_flight_before) = (Instant::now(), appends.len());
             follow(&mut held, &mut control, &mut in_flight);
+            in_flight.shards.awaits_upgrade = !has_seen_version.load(Ordering::Relaxed);
             while let Some((own, records)) = in_flight.next_append(now) {
                 let readers = Vec::from_iter(records.iter().map(|(reader, _)| *reader));
                 let in_shard = |(reader, it): (_, Vec<_>)| (reader % log.shards(), it.into());

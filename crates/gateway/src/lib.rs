@@ -197,7 +197,18 @@ async fn serve_on(
     let previews = previews::Previews::new(workers.clone(), log.shards());
     tasks.spawn(links::maintain(workers, gateway, view, control.clone(), report));
     tasks.spawn(
-        Dispatcher { in_flight, held, log, previews, submissions, links, control, metrics }.run(),
+        Dispatcher {
+            in_flight,
+            held,
+            log,
+            previews,
+            submissions,
+            links,
+            control,
+            has_seen_version,
+            metrics,
+        }
+        .run(),
     );
 
     // No task ends normally. If one panics, the gateway must stop instead of looking healthy.

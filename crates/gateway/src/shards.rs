@@ -82,6 +82,9 @@ pub(crate) struct Shards {
     /// When an epoch last took input from each reader.
     gave: BTreeMap<u16, EpochInstant>,
     pub(crate) has_one_queue: bool,
+    /// No epoch has run this gateway's version. So commit b852ea0f may yet have to recover from a crash, and it
+    /// cannot open a log with a divided append.
+    pub(crate) awaits_upgrade: bool,
     /// When the newest append that has succeeded began.
     newest_success: Instant,
     turn: usize,
@@ -106,6 +109,7 @@ impl Shards {
             shards,
             gave: BTreeMap::new(),
             has_one_queue,
+            awaits_upgrade: false,
             newest_success: now,
             turn,
             last_append: now,
@@ -150,7 +154,7 @@ impl Shards {
     /// Whether an append may have a record for every shard. Each would otherwise cost an fsync, or be
     /// held up by one shard that is in trouble.
     pub(crate) fn may_divide(&self, now: Instant) -> bool {
-        self.has_one_queue && self.are_healthy(now)
+        self.has_one_queue && !self.awaits_upgrade && self.are_healthy(now)
     }
 
     fn are_healthy(&self, now: Instant) -> bool {

@@ -30,6 +30,10 @@ const HALF_BOUND_FORMAT: u8 = 101;
 /// journal, so no build may serve it as a lone log.
 const REPLICA_FORMAT: u8 = 3;
 
+/// That of a replica whose journal may have an append to several shards, which commit b852ea0f would take for damage.
+/// A folder gets it only with the first such entry, since that build may yet have to recover from its own crash.
+const SEVERAL_SHARDS_FORMAT: u8 = 4;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Kind {
     Lone,
@@ -81,10 +85,15 @@ impl Folder {
             // The last server may have died before it had synced the identity's name.
             sync_parent(&identity_path)?;
         }
-        if format != newest {
+        if format != newest && kind == Kind::Lone {
             upgrade_format(&path, format)?;
         }
         Ok(Folder { path: path.of_log(load(&nonce_path)?), identity: load(&identity_path)?, _lock })
+    }
+
+    /// Makes builds refuse this replica that cannot read an append to several shards. It takes no space.
+    pub(super) fn allow_several_shards(&self) -> io::Result<()> {
+        overwrite(&LogPath::root(self.root()).child("format"), &SEVERAL_SHARDS_FORMAT)
     }
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
@@ -113,10 +122,10 @@ impl Folder {
 fn check_format(format: u8, kind: Kind) -> Result<(), String> {
     let found = match format {
         UNBOUND_FORMAT | HALF_BOUND_FORMAT | FORMAT => Kind::Lone,
-        REPLICA_FORMAT => Kind::Replica,
+        REPLICA_FORMAT | SEVERAL_SHARDS_FORMAT => Kind::Replica,
         _ => {
             return Err(format!(
-                "it has format {format}, and this version reads up to format {REPLICA_FORMAT}"
+                "it has format {format}, and this version reads up to format {SEVERAL_SHARDS_FORMAT}"
             ));
         }
     };

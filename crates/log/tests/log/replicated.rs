@@ -34,6 +34,30 @@ async fn conforms() {
     conformance::check(&replicas.address()).await;
 }
 
+/// That build reads up to format 3, and takes an entry that it cannot read for damage.
+#[tokio::test]
+async fn commit_b852ea0f_is_shut_out_from_the_first_append_to_several_shards_on() {
+    let mut replicas = Replicas::start().await;
+    let files = [0, 1, 2].map(|number| replicas.folder(number).join("format"));
+    let formats = || files.each_ref().map(|file| fs::read(file).unwrap()[16]);
+    let log = replicas.client().await;
+    let to_shards = async |shards: &[u16]| {
+        let records = || shards.iter().map(|&shard| (shard, numbered(0))).collect();
+        eventually("an append", async || log.append_to_shards(records()).await.is_ok()).await;
+    };
+    to_shards(&[0]).await;
+    assert_eq!(formats(), [3; 3]);
+    to_shards(&[0, 1]).await;
+    assert!(formats().iter().filter(|&&it| it == 4).count() >= 2);
+    eventually("the third", async || formats() == [4; 3]).await;
+    for number in 0..3 {
+        replicas.switch_off(number).await;
+    }
+    (0..3).for_each(|number| replicas.run(number));
+    assert_eq!(read(&*log, Stream::Shard(1), 0, 1).await[0].bytes, numbered(0));
+    assert_eq!(formats(), [4; 3]);
+}
+
 #[tokio::test]
 async fn nothing_acknowledged_or_read_is_lost_to_kills_and_freezes() {
     let mut replicas = Replicas::start().await;

@@ -57,6 +57,15 @@ fn each_call_goes_to_a_reader_on_its_roots_machine() {
 }
 
 #[test]
+fn an_append_stays_whole_until_the_cluster_has_run_this_version() {
+    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = following(&view(3), now);
+    in_flight.shards.awaits_upgrade = true;
+    submit_calls(&mut in_flight, &client, now);
+    assert_eq!(tickets(in_flight.next_record(now).unwrap().1).len(), 200);
+}
+
+#[test]
 fn an_append_stays_whole_if_some_machine_has_no_reader() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = following(&view(4 * SHARDS + 1), now);

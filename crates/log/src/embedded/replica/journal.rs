@@ -118,6 +118,7 @@ impl Journal {
             health: health.clone(),
             purged_end: purged_end.clone(),
             fill: 1.0,
+            has_raised_format: false,
         };
         thread::Builder::new().name("log-journal".into()).spawn(|| writer.work(queue))?;
         let tail = Mutex::new(Tail {

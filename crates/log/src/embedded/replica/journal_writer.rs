@@ -55,6 +55,8 @@ pub(super) struct JournalWriter {
     /// The share of a full segment at which this one ends. It is random, so that the replicas
     /// seldom start a segment at the same time, and the other two hide the pause.
     pub(super) fill: f64,
+    /// It has stored the format that appends to several shards need.
+    pub(super) has_raised_format: bool,
 }
 
 impl JournalWriter {
@@ -89,6 +91,11 @@ impl JournalWriter {
     }
 
     fn append(&mut self, entries: &[Entry]) -> Option<()> {
+        let is_new = |entry| matches!(command_of(entry), Some(Command::AppendToShards(..)));
+        if !self.has_raised_format && entries.iter().any(is_new) {
+            self.persist(|writer| writer.folder.allow_several_shards())?;
+            self.has_raised_format = true;
+        }
         // All that precedes an erasure can then be deleted as whole segments.
         let is_erasure = |entry: &Entry| matches!(command_of(entry), Some(Command::Erase));
         // A write takes twice its size in memory, and can make its segment that much too large.
@@ -215,6 +222,7 @@ fn a_crash_just_after_a_truncation_leaves_a_note_that_the_disk_bears_out() {
         spares: Arc::new(Mutex::new(Spares::new(0))),
         segment_bytes: 1 << 20,
         fill: 1.0,
+        has_raised_format: false,
     };
     let id = |index| LogId::new(Vote::new(1, 0).leader_id, index);
     writer.change(Change::BeginWitness).unwrap();
