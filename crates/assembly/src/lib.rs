@@ -18,6 +18,7 @@
 pub mod piece;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,7 +51,21 @@ pub struct Part {
     pub attachment: Vec<Bytes>,
     /// A record to append right behind the cut, at most once.
     pub behind: Option<Bytes>,
+    /// The log's client sets this.
+    pub copied: Option<Copied>,
 }
+
+/// Says that the log's followers were sent an attachment too, so that the leader need only name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    /// It is drawn at random.
+    pub name: u128,
+    /// A bit for the number of each replica that it was sent to. It may never arrive.
+    pub replicas: u8,
+}
+
+/// A stretch of bytes that was copied.
+pub type Span = (Range<usize>, Copied);
 
 /// A complete cut, to be appended.
 #[derive(Debug, PartialEq, Eq)]
@@ -59,6 +74,8 @@ pub struct Whole {
     pub is_work: bool,
     pub record: Bytes,
     pub attachment: Vec<Bytes>,
+    /// Within the whole attachment, in order.
+    pub spans: Vec<Span>,
     pub behind: Option<Bytes>,
 }
 
@@ -155,7 +172,12 @@ impl Assembly {
         let epoch = self.has_whole(view).then(|| self.handed_out + 1)?;
         self.handed_out = epoch;
         let (mut record, mut attachment, mut is_work, mut behind) = (vec![], vec![], false, None);
+        let (mut spans, mut attached) = (Vec::new(), 0);
         for (_, part) in self.parts.range_mut((epoch, 0)..=(epoch, u16::MAX)) {
+            let place = attached..attached + part.bytes() - part.record.len();
+            attached = place.end;
+            // A follower uses a copy once, and this cut may be handed out again.
+            spans.extend(part.copied.take().map(|copied| (place, copied)));
             record.extend_from_slice(&part.record);
             attachment.extend(part.attachment.iter().cloned());
             is_work |= part.is_work;
@@ -167,6 +189,7 @@ impl Assembly {
             is_work,
             record: record.into(),
             attachment,
+            spans,
             behind,
         })
     }

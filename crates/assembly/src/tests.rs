@@ -44,6 +44,18 @@ fn a_cut_is_its_parts_in_their_order_however_they_arrive() {
 }
 
 #[test]
+fn a_cut_names_the_copy_of_the_part_that_it_has_and_only_once() {
+    let (mut assembly, copied) = (Assembly::new(1000), |name| Copied { name, replicas: 1 });
+    assembly.put(Part { copied: Some(copied(1)), ..part(1, 11, 1) });
+    assembly.put(Part { copied: Some(copied(2)), ..part(1, 11, 1) });
+    assembly.put(part(1, 11, 0));
+    let whole = assembly.next_whole(1).unwrap();
+    assert_eq!(whole.spans, [(5..10, copied(1))]);
+    assembly.append_failed(whole.cut);
+    assert_eq!(assembly.next_whole(1).unwrap().spans, []);
+}
+
+#[test]
 fn a_complete_cut_waits_for_earlier_ones_and_their_sender_is_told() {
     let mut assembly = Assembly::new(1000);
     let receipts = [(11, 0), (12, 0), (12, 1)].map(|(e, n)| assembly.put(part(1, e, n)));

@@ -36,6 +36,10 @@ pub enum Stage {
     DiskWait,
     /// One write and its sync.
     Disk,
+    /// On a follower, from a message that names outputs until it has put in the workers' copies of those.
+    CopyWait,
+    /// The same if that fails, so that the leader sends the outputs itself.
+    CopyMiss,
 }
 
 impl Stage {
@@ -45,6 +49,8 @@ impl Stage {
             Stage::InputCommit => "input_commit",
             Stage::DiskWait => "disk_wait",
             Stage::Disk => "disk",
+            Stage::CopyWait => "copy_wait",
+            Stage::CopyMiss => "copy_miss",
         }
     }
 }

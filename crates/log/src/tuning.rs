@@ -76,6 +76,12 @@ pub(crate) struct ReplicaTuning {
     /// The most uncommitted bytes of shards and topics, which is all that a cut can queue behind.
     /// With commits of 15 ms, it allows 140 MB/s.
     pub(crate) bulk_window_bytes: usize,
+    /// A smaller output passes through the leader. Two more messages would cost more than its bytes.
+    pub(crate) min_copied_bytes: usize,
+    /// How long a follower waits for a copy of an output. It outlasts TCP's repeat of a lost packet.
+    pub(crate) copy_patience: Duration,
+    /// For how long the leader sends whole entries after that. It bounds the cost of a worker whose copies get lost.
+    pub(crate) copy_pause: Duration,
     /// How often the pause between failed elections doubles.
     pub(crate) max_election_doublings: u32,
     /// Until it has led this long, a leader hands over only for a large gain in speed.
@@ -165,6 +171,9 @@ pub(crate) const TUNING: Tuning = Tuning {
         timeout_half_life: Duration::from_secs(10),
         canvass_ahead: Duration::from_millis(30),
         bulk_window_bytes: 2 << 20,
+        min_copied_bytes: 16 << 10,
+        copy_patience: Duration::from_millis(50),
+        copy_pause: Duration::from_secs(1),
         max_election_doublings: 4,
         min_tenure: Duration::from_secs(5),
         patience: Duration::from_millis(500)..Duration::from_secs(64),

@@ -8,7 +8,7 @@ use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochwright_assembly::Part;
+use epochwright_assembly::{Copied, Part, piece};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::Serialize;
@@ -38,10 +38,15 @@ pub(super) trait Addition: Clone + Serialize + Send + Sync + 'static {
     fn packed(self, _: Stream, _is_replicated: bool) -> Self {
         self
     }
+
+    /// Its output, which followers may be [sent too](super::copier), and where to tell the leader of that.
+    fn output(&mut self) -> Option<(&[Bytes], &mut Option<Copied>)> {
+        None
+    }
 }
 
-/// A record, with its rank and how far its sender has read the control log.
-pub(super) type RankedRecord = (Rank, Offset, Bytes);
+/// A record, with its rank, how far its sender has read the control log, and who else is sent it.
+pub(super) type RankedRecord = (Rank, Offset, Bytes, Option<Copied>);
 
 impl Addition for RankedRecord {
     const ACTION: Action = Action::Append;
@@ -58,8 +63,13 @@ impl Addition for RankedRecord {
     fn packed(self, stream: Stream, is_replicated: bool) -> Self {
         match stream {
             Stream::Control => self,
-            Stream::Shard(_) => (self.0, self.1, pack(self.2, is_replicated)),
+            Stream::Shard(_) => (self.0, self.1, pack(self.2, is_replicated), None),
         }
+    }
+
+    fn output(&mut self) -> Option<(&[Bytes], &mut Option<Copied>)> {
+        let is_piece = self.2.first() == Some(&piece::TAG);
+        is_piece.then_some((std::slice::from_ref(&self.2), &mut self.3))
     }
 }
 
@@ -90,6 +100,10 @@ impl Addition for (Part, Offset) {
 
     fn stored(outcome: &PartOutcome, stream: Stream) -> impl Iterator<Item = (Stream, Offset)> {
         outcome.stored.iter().map(move |(_, offset)| (stream, *offset))
+    }
+
+    fn output(&mut self) -> Option<(&[Bytes], &mut Option<Copied>)> {
+        Some((&self.0.attachment, &mut self.0.copied))
     }
 }
 
@@ -164,7 +178,7 @@ async fn run<A: Addition>(
                     A::stored(outcome, stream)
                         .for_each(|(it, offset)| server.seen.record(it, offset, run))
                 };
-                pipeline(connection, &mut unsent, &mut queue, pack, confirm).await
+                pipeline(server, connection, &mut unsent, &mut queue, pack, confirm).await
             }
             Err(error) => drop(unsent.pop_front().map(|(_, it)| it.outcome.send(Err(error)))),
         }
@@ -191,6 +205,7 @@ pub(super) async fn connect(
 
 /// Uses one connection until it ends, breaks or times out. Dropping a waiter fails its append.
 async fn pipeline<A: Addition>(
+    server: &Remote,
     (mut incoming, mut outgoing): Connection,
     unsent: &mut VecDeque<Pending<A>>,
     queue: &mut Queue<A>,
@@ -204,7 +219,10 @@ async fn pipeline<A: Addition>(
                 None => queue.recv().await.map(&pack),
                 next => next,
             };
-            let Some((record, waiter)) = next else { break };
+            let Some((mut record, waiter)) = next else { break };
+            if let Some((output, copied)) = record.output() {
+                *copied = server.copier.copy(server, output);
+            }
             let _ = sent.send((record.clone(), waiter));
             if outgoing.send(&record).await.is_err() {
                 break;

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use super::appender::{Addition, Appender, RankedRecord};
+use super::copier::Copier;
 use super::filler::FillClient;
 use super::folder::Identity;
 use super::open_ahead::OpenAhead;
@@ -51,7 +52,8 @@ struct Client {
 pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, AttemptError> {
     let servers = leader_watch::start(links, &Vec::from_iter(address.split(',')));
     let open_ahead = OpenAhead::start(links.clone(), servers.clone());
-    let server = Remote { links: links.clone(), servers, seen: SeenOffsets::default(), open_ahead };
+    let (seen, copier) = (SeenOffsets::default(), Copier::default());
+    let server = Remote { links: links.clone(), servers, seen, open_ahead, copier };
     let (_, identity) = wire::greet::<Identity>(&server, &Request::Identify)
         .await
         .map_err(|e| AttemptError::Transient(e.to_string()))?;
@@ -125,7 +127,7 @@ impl Log for Client {
         read: Offset,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
         assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
-        self.appenders[&stream].append((rank, read, record))
+        self.appenders[&stream].append((rank, read, record, None))
     }
 
     fn append_to_shards(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochwright_assembly::{Assembly, CutName, Part, Receipt};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -90,8 +91,11 @@ pub(super) async fn add_part(
                 Appending { assembly: assembly.clone(), cut: whole.cut, is_stored: false };
             let rank = if whole.is_work { Rank::Work } else { Rank::Essential };
             let record = attach(whole.record, &whole.attachment);
+            let head = record.len() - whole.attachment.iter().map(Bytes::len).sum::<usize>();
+            let spans =
+                whole.spans.into_iter().map(|(at, it)| (head + at.start..head + at.end, it));
             let stored = match service.admit(rank, record.len(), read) {
-                Ok(()) => service.append(&control, vec![record]).await?,
+                Ok(()) => service.append_copied(&control, record, spans.collect()).await?,
                 Err(LogError::Refused(_)) => {
                     assembly.lock().refuse(whole.cut);
                     receipt = Ok(Receipt::Refused);

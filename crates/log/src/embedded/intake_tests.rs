@@ -34,7 +34,7 @@ async fn lead_in_turn(listener: TcpListener, servers: watch::Sender<Servers>, st
         connection.1.answer(Ok(Run { number, nonce: 0 })).await.unwrap();
         let (intake, enough) = (Intake::default(), Notify::new());
         let last = stored.lock().len() as u64 + number % 7;
-        let queue = |(_, _, record): RankedRecord| {
+        let queue = |(_, _, record, _): RankedRecord| {
             let mut stored = stored.lock();
             let offset = stored.len() as u64;
             stored.push(unpack(record).unwrap());
@@ -59,10 +59,8 @@ async fn each_append_is_stored_once_and_in_order_and_none_fails() {
     let leader = Some(listener.local_addr().unwrap().to_string().into());
     let (news, servers) = watch::channel(Servers { leader, ..Servers::default() });
     let open_ahead = OpenAhead::start(Default::default(), servers.clone());
-    let (remote, stored) = (
-        Remote { links: Default::default(), servers, seen: Default::default(), open_ahead },
-        Stored::default(),
-    );
+    let (links, seen, copier) = Default::default();
+    let (remote, stored) = (Remote { links, servers, seen, open_ahead, copier }, Stored::default());
     tokio::spawn(lead_in_turn(listener, news, stored.clone()));
 
     let identity = Identity { nonce: 0, shards: 1 };
@@ -73,7 +71,7 @@ async fn each_append_is_stored_once_and_in_order_and_none_fails() {
     );
     for (first, burst) in (0..).step_by(20).zip(records.chunks(20)) {
         let appends =
-            burst.iter().map(|it| appender.append((Rank::Input, Offset::MAX, it.clone())));
+            burst.iter().map(|it| appender.append((Rank::Input, Offset::MAX, it.clone(), None)));
         assert_eq!(try_join_all(appends).await, Ok(Vec::from_iter(first..first + 20)));
     }
     assert_eq!(*stored.lock(), records);

@@ -18,6 +18,7 @@
 
 mod appender;
 mod client;
+mod copier;
 mod cuts;
 mod delivery;
 mod end_note;

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_link::Links;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use super::appender::RankedRecord;
 use super::cuts::add_part;
 use super::delivery::send_records;
 use super::folder::Identity;
@@ -92,6 +93,9 @@ impl Requests {
             }
             (Request::Survey, Backend::Replica(replica)) => {
                 connection.1.answer(Ok(replica.survey())).await
+            }
+            (Request::Copies, Backend::Replica(replica)) => {
+                replica.copies.take_in(&mut connection.0).await
             }
             (Request::Peer(hello), Backend::Replica(replica)) => {
                 replica.serve_peer(hello, connection).await
@@ -240,8 +244,12 @@ async fn act(
         Action::Append => {
             let news = (stream == Stream::Control).then(|| &service.cuts().other_records);
             let (service, channel) = (&service, &channel);
-            let append = |(rank, read, record)| async move {
-                let stored = service.append_as(rank, channel, vec![record], read).await?;
+            let append = |(rank, read, record, copied): RankedRecord| async move {
+                if let Err(refusal) = service.admit(rank, record.len(), read) {
+                    return Ok(ready(Err(refusal)).boxed());
+                }
+                let spans = Vec::from_iter(copied.map(|it| (0..record.len(), it)));
+                let stored = service.append_copied(channel, record, spans).await?;
                 let news = news.cloned();
                 Ok(stored
                     .inspect_ok(move |_| news.iter().for_each(|it| it.send_replace(())))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_assembly::Span;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,16 @@ pub(super) trait Service: Send + Sync {
 
     /// Waits for room, and queues records that are stored together or not at all. Makes a new topic.
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError>;
+
+    /// The same for one record, of which its sender has given followers these `spans`.
+    async fn append_copied(
+        &self,
+        channel: &Channel,
+        record: Bytes,
+        _spans: Vec<Span>,
+    ) -> Result<Appended, LogError> {
+        self.append(channel, vec![record]).await
+    }
 
     /// The same for one record to each of these shards. A lone log may store some and not others.
     async fn append_to_shards(

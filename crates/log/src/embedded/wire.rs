@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::sync::CancellationToken;
 
+use super::copier::Copier;
 use super::folder::Identity;
 use super::leader_watch::Servers;
 use super::open_ahead::OpenAhead;
@@ -46,6 +47,8 @@ pub(super) enum Request {
     Survey,
     /// The request follows when the client has one. Not answered.
     Later,
+    /// Any number of [copies](super::copier) follow. Not answered.
+    Copies,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,6 +126,7 @@ pub(super) struct Remote {
     pub(super) servers: watch::Receiver<Servers>,
     pub(super) seen: SeenOffsets,
     pub(super) open_ahead: OpenAhead,
+    pub(super) copier: Copier,
 }
 
 /// Opens a connection that ends with `end`, and sends `request` and the stream ends that were `seen`.

@@ -15,6 +15,7 @@
 // no-dialing:  this machine can open no connection. Those that it has work.
 // cut-off:     nothing can be sent.
 // no-clients:  something can be sent only to machines that have this library.
+// deaf:        what other machines than those send is thrown away.
 //
 // The file `writes` gets the offset and the length of every pwrite.
 
@@ -183,6 +184,13 @@ static int is_to_client(int socket) {
     socklen_t length = sizeof near;
     return !getsockname(socket, &near, &length) && !getpeername(socket, &far, &length) &&
            near.sin_addr.s_addr != OWN_SOURCE && far.sin_addr.s_addr != OWN_SOURCE;
+}
+
+ssize_t recv(int socket, void *bytes, size_t length, int flags) {
+    for (;;) {
+        ssize_t count = syscall(SYS_recvfrom, socket, bytes, length, flags, NULL, 0);
+        if (count <= 0 || !has("deaf") || !is_to_client(socket)) return count;
+    }
 }
 
 ssize_t send(int socket, const void *bytes, size_t length, int flags) {

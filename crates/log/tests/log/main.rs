@@ -11,6 +11,7 @@ mod open_ahead;
 mod probes;
 mod replica_chaos;
 mod replica_congestion;
+mod replica_copies;
 mod replica_disks;
 mod replica_elections;
 mod replica_limits;

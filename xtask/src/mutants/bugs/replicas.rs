@@ -12,10 +12,36 @@ const GUARD: &str = "log/src/embedded/replica/guard.rs";
 const APPENDER: &str = "log/src/embedded/appender.rs";
 const INTAKE: &str = "log/src/embedded/intake.rs";
 const TRANSFER: &str = "log/src/embedded/replica/transfer.rs";
+const COPIES: &str = "log/src/embedded/replica/copies.rs";
+const SILENCE: &str = "log/src/embedded/replica/silence.rs";
 const SEATS: &str = "log/src/embedded/replica/seats.rs";
 
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a leader leaves out an output that was copied only to the other follower",
+        edits: &[(COPIES, "copied.replicas & 1 << follower != 0", "copied.replicas | 1 << follower != 0")],
+    },
+    Mutant {
+        bug: "a new connection names the copy that the last one lacked",
+        edits: &[(COPIES, "it.since >= from", "it.since >= from || true")],
+    },
+    Mutant {
+        bug: "a follower stores a restored entry unchecked",
+        edits: &[(COPIES, "xxh3_64(record) != checksum", "xxh3_64(record) != checksum && false")],
+    },
+    Mutant {
+        bug: "the copies of abandoned cuts pile up in a follower",
+        edits: &[(COPIES, "*bytes > TUNING.max_pending_bytes ||", "*bytes > 9 * TUNING.max_pending_bytes ||")],
+    },
+    Mutant {
+        bug: "a follower blames the leader for its own stall",
+        edits: &[(SILENCE, "if time > 2 * tick {", "if time > 200 * tick {")],
+    },
+    Mutant {
+        bug: "an election waits for the follower with the longer timeout",
+        edits: &[(SILENCE, "it.min(self.limit));", "it.max(self.limit));")],
+    },
     Mutant {
         bug: "a leader that hands over leaves the appends that it has taken unanswered",
         edits: &[(INTAKE, "while let Some(outcome) = outcomes.recv().await {", "while let Some(outcome) = outcomes.recv().await.filter(|_| !self.is_closed()) {")],
@@ -38,7 +64,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the lead goes round while every leader is late",
-        edits: &[(TRANSFER, "most.min(8 * patience)", "most.min(patience)")],
+        edits: &[(TRANSFER, "most.min(8 * it)", "most.min(it)")],
     },
     Mutant {
         bug: "short stalls of a leader add up to a transfer",

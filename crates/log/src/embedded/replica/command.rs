@@ -10,6 +10,7 @@ use openraft::EntryPayload;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use serde::{Deserialize, Serialize};
 
+use super::copies::Copies;
 use crate::attachment::bare_copy;
 use crate::embedded::folder::Identity;
 use crate::embedded::service::Channel;
@@ -33,7 +34,7 @@ pub(super) enum Command {
         nonce: u64,
         identity: Identity,
     },
-    Append(Channel, Vec<Bytes>),
+    Append(Channel, Vec<Bytes>, #[serde(skip)] Option<Box<Copies>>),
     Trim(Channel, Offset),
     /// Every replica deletes its journal up to here, and with it the bytes of trimmed records.
     Erase,
@@ -65,10 +66,10 @@ pub(super) struct Outcome {
 
 impl Command {
     /// One record is stored as commit b852ea0f stored it. That build may yet have to recover from its own crash, after
-    /// this one has started and appended a probe, and it takes an entry that it cannot read for damage.
+    /// this one has started and appended a probe, and it refuses a log that has the other kind of entry.
     pub(super) fn to_shards(shards: Vec<u16>, records: Vec<Bytes>) -> Command {
         match shards[..] {
-            [shard] => Command::Append(Channel::Stream(Stream::Shard(shard)), records),
+            [shard] => Command::Append(Channel::Stream(Stream::Shard(shard)), records, None),
             _ => Command::AppendToShards(shards, records),
         }
     }
@@ -82,7 +83,7 @@ impl Command {
     /// Whether it has input or events. Calls do not wait for those as they wait for a cut.
     pub(super) fn is_bulk(&self) -> bool {
         match self {
-            Command::Append(channel, _) => *channel != Channel::Stream(Stream::Control),
+            Command::Append(channel, ..) => *channel != Channel::Stream(Stream::Control),
             other => matches!(other, Command::AppendToShards(..)),
         }
     }
@@ -91,7 +92,7 @@ impl Command {
     pub(super) fn outline(self) -> Command {
         let bytes = self.weight();
         Command::Outline(match self {
-            Command::Append(channel, records) => {
+            Command::Append(channel, records, _) => {
                 let bare = match (&channel, &records[..]) {
                     (Channel::Stream(Stream::Control), [record]) => bare_copy(record),
                     _ => None,
@@ -113,7 +114,7 @@ impl Command {
 
     pub(super) fn records(&self) -> &[Bytes] {
         match self {
-            Command::Append(_, records) | Command::AppendToShards(_, records) => records,
+            Command::Append(_, records, _) | Command::AppendToShards(_, records) => records,
             _ => &[],
         }
     }
@@ -142,7 +143,9 @@ impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Command::Begin { .. } => write!(f, "begin"),
-            Command::Append(channel, records) => write!(f, "append {} to {channel}", records.len()),
+            Command::Append(channel, records, _) => {
+                write!(f, "append {} to {channel}", records.len())
+            }
             Command::Trim(channel, first) => write!(f, "trim {channel} to {first}"),
             Command::AppendToShards(shards, _) => write!(f, "append to shards {shards:?}"),
             Command::Outline(batches) => write!(f, "append to {} channels", batches.len()),
@@ -160,7 +163,7 @@ impl fmt::Debug for Command {
 #[test]
 fn an_append_to_one_shard_is_stored_as_earlier_releases_stored_it() {
     let records = vec![Bytes::from_static(b"probe")];
-    let earlier = Command::Append(Channel::Stream(Stream::Shard(3)), records.clone());
+    let earlier = Command::Append(Channel::Stream(Stream::Shard(3)), records.clone(), None);
     let stored = |command| postcard::to_allocvec(&command).unwrap();
     assert_eq!(stored(Command::to_shards(vec![3], records)), stored(earlier));
 }

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_assembly::Span;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::command::{Command, Index, Outcome};
+use super::copies::Copies;
 use super::ledger::Ledger;
 use super::peers::PeerRequest;
 use super::{REPLICAS, Replica};
@@ -118,7 +120,7 @@ impl Leader {
             false => (&self.control_room, command.weight()),
         };
         let stage = match &command {
-            Command::Append(Channel::Stream(Stream::Control), _) => Some(Stage::ControlCommit),
+            Command::Append(Channel::Stream(Stream::Control), ..) => Some(Stage::ControlCommit),
             other => other.records().first().map(|_| Stage::InputCommit),
         };
         let held = self.intake.hold();
@@ -251,7 +253,17 @@ impl Service for Leader {
     }
 
     async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
-        self.submit(Command::Append(channel.clone(), records)).await
+        self.submit(Command::Append(channel.clone(), records, None)).await
+    }
+
+    async fn append_copied(
+        &self,
+        channel: &Channel,
+        record: Bytes,
+        spans: Vec<Span>,
+    ) -> Result<Appended, LogError> {
+        let copies = Copies::of(&record, spans);
+        self.submit(Command::Append(channel.clone(), vec![record], copies)).await
     }
 
     async fn append_to_shards(

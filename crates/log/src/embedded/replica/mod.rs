@@ -4,6 +4,7 @@
 //! [command], and sends it to both followers while it writes it to its own [journal]. It is committed
 //! when two replicas have synced it, so an append takes one round trip and one sync. The [ledger]
 //! then gives its records their offsets. Records that outlive the journal move to the [archive].
+//! Large outputs reach the followers as [copies], straight from the workers.
 //!
 //! Raft does the rest, except for two things that it assumes:
 //! - No replica forgets. The [guard] makes up for one that has, and the [witness] shows that one has not.
@@ -13,6 +14,7 @@ mod archive;
 mod catch_up;
 mod command;
 mod commits;
+mod copies;
 mod duties;
 mod elections;
 mod guard;
@@ -56,6 +58,7 @@ use tokio::time::{Instant, timeout};
 
 use self::archive::Archive;
 use self::command::{Index, Types};
+use self::copies::Held;
 use self::guard::{Bar, Standing};
 use self::health::Health;
 use self::leader::Leader;
@@ -100,6 +103,7 @@ pub(super) struct Replica {
     /// The holder of its seat that the operator has told it to replace.
     replaces: Option<String>,
     pub(super) alarm: Arc<StaleCopyAlarm>,
+    pub(super) copies: Held,
 }
 
 impl Replica {
@@ -146,6 +150,7 @@ impl Replica {
             erased_before: AtomicU64::new(0),
             alarm: StaleCopyAlarm::open(&settings.dir)?.into(),
             replaces,
+            copies: Held::default(),
         })
     }
 

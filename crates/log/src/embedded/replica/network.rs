@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use super::archive::Archive;
 use super::catch_up;
 use super::command::{LogId, Types, Vote};
+use super::copies;
 use super::health::Health;
 use super::ledger::Summary;
 use super::peers::{PeerRequest, Peers, exchange};
@@ -44,6 +45,8 @@ pub(super) struct Peer {
     /// Each heartbeat is a stream of one request, which is not worth a connection of its own.
     is_for_heartbeats: bool,
     idle: Option<Connection>,
+    /// When a message last left out a copy. If its connection has ended since, that may be why.
+    last_omission: Option<tokio::time::Instant>,
 }
 
 type Sent<T> = Result<T, RPCError<Types>>;
@@ -61,6 +64,7 @@ impl RaftNetworkFactory<Types> for Network {
             number: number as usize,
             is_for_heartbeats: false,
             idle: None,
+            last_omission: None,
         }
     }
 
@@ -121,7 +125,10 @@ impl RaftNetworkV2<Types> for Peer {
         Box::pin(async move {
             let (incoming, mut outgoing) = self.begin(PeerRequest::Appends).await?;
             let awaited = Arc::new(Mutex::new(None));
-            let archive = &self.network.archive;
+            let Peer { network: Network { archive, .. }, number, last_omission, .. } = self;
+            let (archive, now) = (&*archive, tokio::time::Instant::now());
+            let omits_from =
+                last_omission.map_or(now, |it| now.max(it + TUNING.replica.copy_pause));
             let answers = stream::try_unfold(
                 (incoming, awaited.clone()),
                 move |(mut incoming, awaited)| async move {
@@ -131,7 +138,7 @@ impl RaftNetworkV2<Types> for Peer {
             );
             let send = async move {
                 let mut sent = None;
-                while let Some(request) = requests.next().await {
+                while let Some(mut request) = requests.next().await {
                     // Followers serve nobody, so news of a commit can wait for the next message.
                     if sent.replace(request.last_log_id()) == Some(request.last_log_id()) {
                         continue;
@@ -140,7 +147,11 @@ impl RaftNetworkV2<Types> for Peer {
                         request.last_log_id();
                     let (last, began) = (request.last_log_id(), Instant::now());
                     let has_backlog = last != archive.journal.newest().1;
-                    outgoing.send(&Some(request)).await?;
+                    let omissions = copies::shorten(&mut request.entries, *number, omits_from);
+                    if !omissions.is_empty() {
+                        *last_omission = Some(began.into());
+                    }
+                    outgoing.send(&Some((request, omissions))).await?;
                     let spacing = spacing(archive.journal.stages().recent_input_commit());
                     if !has_backlog && let Some(left) = spacing.checked_sub(began.elapsed()) {
                         let _ =

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use futures::{StreamExt, stream};
 use openraft::LogIdOptionExt;
@@ -13,13 +14,14 @@ use tokio::sync::watch;
 use super::archive::snapshot_of;
 use super::catch_up::{self, Step};
 use super::command::{Entry, Index, Types, weight_of};
+use super::copies::Omission;
 use super::guard::are_different_logs;
 use super::peers::{Hello, PeerRequest, Refusal};
 use super::{Raft, Replica};
-use crate::LogError;
 use crate::embedded::room::Room;
-use crate::embedded::wire::{self, Connection};
+use crate::embedded::wire::{self, Connection, Incoming};
 use crate::tuning::TUNING;
+use crate::{LogError, Stage};
 
 impl Replica {
     /// An error only explains why the connection ended.
@@ -117,17 +119,17 @@ async fn take_appends(
     incoming.double_limit();
     // Raft's queues count requests, whatever their size. So the rest waits in the leader's journal.
     let (acknowledged, window) = watch::channel(Window::default());
+    let failure = Arc::new(OnceLock::new());
     let requests = stream::unfold(
-        (incoming, acknowledged.clone(), window),
-        |(mut incoming, received, mut window)| async {
+        (incoming, acknowledged.clone(), window, replica, failure.clone()),
+        |(mut incoming, received, mut window, replica, failure)| async {
             window.wait_for(Window::has_room).await.ok()?;
-            let request =
-                incoming.receive::<Option<AppendEntriesRequest<Types>>>().await.ok()??;
+            let request = next_request(&replica, &mut incoming).await;
+            let request = request.map_err(|error| failure.set(error)).ok()??;
             received.send_modify(|window| window.add(&request.entries));
-            Some((request, (incoming, received, window)))
+            Some((request, (incoming, received, window, replica, failure)))
         },
     );
-    let requests = requests.inspect(move |request| replica.hear(request.vote));
     let merged = requests.ready_chunks(TUNING.replica.max_merged_requests).map(merge);
     let mut answers = pin!(
         raft.stream_append(merged.flat_map(stream::iter))
@@ -142,7 +144,30 @@ async fn take_appends(
         }
         outgoing.send(&Some(answer)).await?;
     }
-    outgoing.send(&None::<()>).await
+    match failure.get() {
+        // Only a broken connection makes the leader send its entries again at once.
+        Some(error) => Err(error.clone()),
+        None => outgoing.send(&None::<()>).await,
+    }
+}
+
+async fn next_request(
+    replica: &Replica,
+    incoming: &mut Incoming,
+) -> Result<Option<AppendEntriesRequest<Types>>, LogError> {
+    let message: Option<(AppendEntriesRequest<Types>, Vec<Omission>)> = incoming.receive().await?;
+    let Some((mut request, omissions)) = message else { return Ok(None) };
+    replica.hear(request.vote);
+    if !omissions.is_empty() {
+        let (stages, began) = (replica.archive.journal.stages(), Instant::now());
+        if let Err(reason) = replica.copies.restore(&mut request.entries, omissions).await {
+            stages.record(Stage::CopyMiss, began);
+            tracing::info!(reason, "the leader must send an output in place of its worker's copy");
+            return Err(LogError::unavailable(reason));
+        }
+        stages.record(Stage::CopyWait, began);
+    }
+    Ok(Some(request))
 }
 
 /// The index and the bytes of each entry that was received and is not acknowledged yet.

@@ -33,7 +33,7 @@ async fn append(archive: &Archive, indexes: Range<Index>, command: Command) {
 }
 
 fn record(text: &'static str) -> Command {
-    Command::Append(Channel::Stream(Stream::Shard(0)), vec![text.into()])
+    Command::Append(Channel::Stream(Stream::Shard(0)), vec![text.into()], None)
 }
 
 /// Returns what the replica would tell the leader of an erasure.
