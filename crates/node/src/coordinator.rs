@@ -69,8 +69,8 @@ struct Shared {
     time: Mutex<CarriedTime>,
     started: Instant,
     links: Links,
-    /// Notified when a worker reports that a peer is dead.
-    death: Notify,
+    /// Notified when a worker reports that a peer is dead, or has fallen silent.
+    urgent: Notify,
 }
 
 /// Returns only if the control log is damaged.
@@ -88,7 +88,7 @@ pub(crate) async fn serve(
         time: Mutex::default(),
         started: Instant::now(),
         links,
-        death: Notify::new(),
+        urgent: Notify::new(),
     });
     tokio::select! {
         result = follow(&shared, &*log, settings.partitions) => result,
@@ -153,21 +153,19 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };
         let incarnation = heartbeat.member.incarnation;
         last = Some((incarnation, heartbeat.beat));
-        let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);
         let now = crate::now(shared.started.into_std());
         let time = shared.time.lock().answer(heartbeat.time, &mut answers, now);
         let answer = {
             let mut coordinator = shared.coordinator.lock();
-            coordinator.heartbeat(shared.started.elapsed(), heartbeat);
+            if coordinator.heartbeat(shared.started.elapsed(), heartbeat) {
+                shared.urgent.notify_one();
+            }
             HeartbeatAnswer {
                 wants_cpu_probe: coordinator.wants_cpu_probes(),
                 wants_large_test: coordinator.wants_large_test(incarnation),
                 time,
             }
         };
-        if tells_of_death {
-            shared.death.notify_one();
-        }
         if frames.send(Bytes::from(answer.encode())).await.is_err() {
             break;
         }
@@ -181,7 +179,7 @@ async fn propose(shared: &Shared, log: &Arc<dyn Log>) {
     let mut irreplaceable = Vec::new();
     loop {
         let interval = shared.coordinator.lock().poll_interval();
-        timeout(interval, shared.death.notified()).await.ok();
+        timeout(interval, shared.urgent.notified()).await.ok();
         let proposal = shared.coordinator.lock().poll(shared.started.elapsed());
         let known = std::mem::replace(
             &mut irreplaceable,

@@ -1,6 +1,6 @@
 //! Finds the best owners among the members that have copies, and says whether they are worth a handover.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_engine::{PartitionId, WorkerIndex};
@@ -85,16 +85,27 @@ impl<'a> Choice<'a> {
         usual: f32,
         may_narrow: bool,
     ) -> Option<(Vec<WorkerIndex>, Reason)> {
-        let (best, share) = (self.best(demand, usual), largest_share(&self.present));
-        if demand.is_too_much() && WORTHWHILE * largest_share(&best) < share {
-            return Some((best, Reason::Load));
-        }
+        let best = self.best(demand, usual, |_| false);
         let of = |owner: &WorkerIndex| self.lateness[usize::from(*owner)].worst();
-        let latest = best.iter().map(of).fold(usual / FACTOR, f32::max);
-        let late =
-            BTreeSet::from_iter(self.present.iter().filter(|it| is_clearly_later(of(it), latest)));
-        let terms = [FACTOR * latest + MARGIN, usual, demand.overrun(usual)];
-        debts.charge(now, self.members, self.lateness, terms);
+        // Each machine is compared with its own heirs. The delays of two late ones add up, so one may go without the other.
+        let mut heirs = BTreeMap::new();
+        for (owner, heir) in BTreeSet::from_iter(self.present.iter().zip(&best)) {
+            let latest = heirs.entry(self.members[usize::from(*owner)].machine()).or_insert(usual);
+            *latest = of(heir).max(*latest);
+        }
+        let heirs_of = |it: &Member| heirs.get(it.machine()).copied().unwrap_or(usual);
+        let mut late = BTreeSet::from_iter(&self.present);
+        late.retain(|it| is_clearly_later(of(it), heirs_of(&self.members[usize::from(**it)])));
+        let all = self.members.iter().zip(self.lateness).map(|(it, own)| (it, own, heirs_of(it)));
+        debts.charge(now, all, usual, demand);
+        // A standby has less to do, so its pings flatter it. It replaces only an owner that is clearly late.
+        let stays = |it| self.has_teams && self.present.contains(&it) && !late.contains(&it);
+        let next = || self.best(demand, usual, stays);
+        let is_wider =
+            |owners: &Vec<_>| WORTHWHILE * largest_share(owners) < largest_share(&self.present);
+        if let Some(wider) = demand.is_too_much().then(next).filter(is_wider) {
+            return Some((wider, Reason::Load));
+        }
         let is_due = |it: &&WorkerIndex| {
             self.slowdowns[usize::from(**it)].is_some()
                 || debts.is_due(&self.members[usize::from(**it)])
@@ -107,7 +118,8 @@ impl<'a> Choice<'a> {
         }
         let count = |owners: &[WorkerIndex]| BTreeSet::from_iter(owners).len();
         if may_narrow && !late.iter().any(is_due) && 3 * count(&best) <= 2 * count(&self.present) {
-            return Some((best, Reason::Ebb));
+            let fewer = next();
+            return (count(&fewer) < count(&self.present)).then_some((fewer, Reason::Ebb));
         }
         let names = late.iter().map(|it| {
             let name = &self.members[usize::from(**it)].name;
@@ -116,10 +128,16 @@ impl<'a> Choice<'a> {
                 None => format!("{name} ({:.1} ms)", of(it) * 1e3),
             }
         });
-        late.iter().any(is_due).then(|| (best, Reason::Lateness(names.collect())))
+        late.iter().any(is_due).then(|| (next(), Reason::Lateness(names.collect())))
     }
 
-    fn best(&self, demand: &Demand, usual: f32) -> Vec<WorkerIndex> {
+    /// An owner that `stays` is left out only after all others.
+    fn best(
+        &self,
+        demand: &Demand,
+        usual: f32,
+        stays: impl Fn(WorkerIndex) -> bool,
+    ) -> Vec<WorkerIndex> {
         let all = Vec::from_iter(0..self.members.len());
         let machine = |at: &usize| self.members[*at].machine();
         let machines = all.chunk_by(|one, other| machine(one) == machine(other));
@@ -130,6 +148,7 @@ impl<'a> Choice<'a> {
         // A machine stays before a single worker of it does.
         let mut groups = Vec::from_iter(machines.chain(workers));
         groups.sort_by(|one, other| other.0.total_cmp(&one.0));
+        groups.sort_by_cached_key(|(_, group)| group.iter().any(|at| stays(*at as WorkerIndex)));
 
         let mut is_in = vec![true; all.len()];
         let mut best = self.deal(&is_in).expect("every partition has a holder");

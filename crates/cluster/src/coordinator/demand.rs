@@ -48,6 +48,7 @@ pub(super) struct Demand {
     /// The time that those took.
     span: Duration,
     last_cut: Duration,
+    last_gap: Duration,
     last_pace: Pace,
     owners_changed: Duration,
     /// Until then the owners may be catching up.
@@ -68,7 +69,7 @@ pub(super) struct Demand {
 impl Demand {
     pub(super) fn cut(&mut self, now: Duration, cut: &Cut) {
         let gap = now - std::mem::replace(&mut self.last_cut, now);
-        self.busy = cut.busy_permille as f32 / 1000.0;
+        (self.last_gap, self.busy) = (gap, cut.busy_permille as f32 / 1000.0);
         let (memory, seconds) = (TUNING.detection.standstill.as_secs_f32(), gap.as_secs_f32());
         self.rate = (memory * self.rate + cut.pace.calls as f32) / (memory + seconds);
         self.running =
@@ -144,13 +145,21 @@ impl Demand {
         self.busy.min(OVERHEAD * self.running.max(self.last_running))
     }
 
-    /// The part of the last epoch that neither its work nor steps with the usual round trip explain. The first
-    /// epochs of a view have a backlog, and say nothing.
-    pub(super) fn overrun(&self, usual: f32) -> f32 {
-        let Some((_, pace)) = self.recent.back().filter(|(_, it)| it.calls > 0) else { return 0.0 };
-        let least = overload::Tuning::DEFAULT.min_work.as_secs_f32();
-        let work = (self.share * pace.work_micros as f32 / 1e6).max(least);
-        (1.0 - (work + f32::from(pace.steps) * usual) / pace.took().as_secs_f32()).max(0.0)
+    /// The part of the time that an owner with this `round_trip` has lately cost. That is what neither work nor steps with
+    /// the usual round trip explain of the epochs, as far as its own does.
+    ///
+    /// A cut tells of the epoch before its own. Under load epochs follow each other at once, so the gaps between cuts
+    /// tell sooner. The first epochs of a view have a backlog, and say nothing.
+    pub(super) fn overrun(&self, now: Duration, usual: f32, round_trip: f32) -> f32 {
+        let pace = self.last_pace;
+        if pace.calls == 0 || now - self.owners_changed < TUNING.detection.pulse {
+            return 0.0;
+        }
+        let gap = self.last_gap.max(now - self.last_cut) * u32::from(self.is_heavy());
+        let length = pace.took().max(gap).as_secs_f32().max(f32::EPSILON);
+        let (work, crossings) =
+            (self.share * pace.work_micros as f32 / 1e6, 2.0 * f32::from(pace.steps));
+        (length - work - crossings * usual).min(crossings * (round_trip - usual)).max(0.0) / length
     }
 
     /// Whether the load is more than one worker could do.

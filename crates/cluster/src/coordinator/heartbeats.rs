@@ -119,6 +119,19 @@ impl HeartbeatTable {
         }
     }
 
+    /// Whether it tells of a dead peer, or is its sender's first to tell of some silent one.
+    pub(super) fn is_urgent(&self, heartbeat: &Heartbeat) -> bool {
+        let is_silent =
+            |it: &ProbeReport| it.silence + TUNING.detection.tick >= TUNING.detection.stall;
+        let last = self.entries.get(&heartbeat.member.incarnation).map(|it| &it.heartbeat.peers);
+        let was_silent =
+            |peer| last.into_iter().flatten().any(|it| it.incarnation == peer && is_silent(it));
+        heartbeat
+            .peers
+            .iter()
+            .any(|it| it.refused || (is_silent(it) && !was_silent(it.incarnation)))
+    }
+
     pub(super) fn hang_up(&mut self, incarnation: u64, beat: u64) {
         if let Some(entry) = self.entries.get_mut(&incarnation) {
             entry.hung_up |= entry.heartbeat.beat == beat;

@@ -226,8 +226,11 @@ impl Coordinator {
         self.has_seen_live_record |= is_live;
     }
 
-    pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
+    /// Returns whether the next [`poll`](Self::poll) should not wait.
+    pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) -> bool {
+        let is_urgent = self.heartbeats.is_urgent(&heartbeat);
         self.heartbeats.hear(self.clock.read(now), heartbeat);
+        is_urgent
     }
 
     /// The connection that brought heartbeat number `beat` has closed.
@@ -344,7 +347,7 @@ impl Coordinator {
         Some(Proposal { record, reason: Reason::LogTest, evidence: Vec::new() })
     }
 
-    /// How soon to [`poll`](Self::poll) again, unless a death is reported first.
+    /// How soon to [`poll`](Self::poll) again, unless an urgent heartbeat comes first.
     pub fn poll_interval(&self) -> Duration {
         let delay = self.pending.as_ref().map(|(change, _)| change.delay);
         let usual = POLL_INTERVAL / if self.detector.noise.is_anyone_silent() { 4 } else { 1 };

@@ -1,7 +1,7 @@
 //! Chooses which members own the partitions, among those that have copies of them.
 //!
-//! Every step waits for every owner. So the rule is: **hand over if the latest owner is clearly later than the
-//! latest of the best choice would be.** That choice leaves machines out, from the latest on, for as long as
+//! Every step waits for every owner. So the rule is: **hand over an owner's partitions if it is clearly later than
+//! their owners in the best choice would be.** That choice leaves machines out, from the latest on, for as long as
 //! each partition keeps a holder and the others can carry the load. A machine that has stopped is simply very late.
 //! The handover waits until the lateness [has cost as much as it would](super::debts).
 //!
@@ -41,19 +41,22 @@ pub(super) struct Owners {
     has_begun: bool,
     /// The last handover left members out. Under load, a new home view should not undo that for long.
     was_narrow: bool,
-    /// Until then, its last proposal may be on its way, or the newest view has yet to earn its pause.
+    /// Until then, its last proposal may be on its way.
     quiet_until: Duration,
+    /// Until then, the newest view has yet to earn its pause.
+    settles_at: Duration,
 }
 
 impl Owners {
     /// Every member is an owner in a home view, and the late ones should not stay so for long.
     pub(super) fn home_changed(&mut self, now: Duration) {
-        (self.troubled, self.quiet_until) = (now, now);
+        (self.troubled, self.quiet_until, self.settles_at) = (now, now, now);
         self.demand.owners_changed(now, false);
     }
 
     pub(super) fn handed_over(&mut self, now: Duration, handover: &Handover) {
-        (self.troubled, self.quiet_until) = (now, now + TUNING.detection.pulse);
+        (self.troubled, self.quiet_until) = (now, now);
+        self.settles_at = now + TUNING.detection.pulse;
         self.demand.owners_changed(now, handover.reason == Reason::Load.to_string());
     }
 
@@ -138,14 +141,20 @@ impl Owners {
             let silence = stopped.get(member.machine()).copied().unwrap_or(0.0);
             lateness.machine = lateness.machine.max(silence);
         }
-        let is_anyone_late = lateness.iter().any(|it| is_clearly_later(it.worst(), usual));
-        if is_anyone_late {
+        let is_late = |it: &Lateness| is_clearly_later(it.worst(), usual);
+        if lateness.iter().any(is_late) {
             self.troubled = now;
         }
+        lateness.iter_mut().for_each(|it| it.machine = it.machine.max(it.sudden));
+        let is_anyone_late = lateness.iter().any(is_late);
+        let has_an_owner_stopped = health
+            .members
+            .iter()
+            .any(|it| stopped.contains_key(it.machine()) && health.is_in_steps(it));
         // What is only remembered decides who owns, and not whether all do.
         if has_teams {
             let is_loaded = self.demand.is_heavy();
-            self.reputations.apply(now, health.members, &mut lateness, usual, is_loaded);
+            self.reputations.apply(now, health, &mut lateness, usual, is_loaded);
         }
         if log.is_handed_over() {
             self.was_narrow = !health.is_at_home();
@@ -154,7 +163,8 @@ impl Owners {
         self.bound_since = bond.and(self.bound_since.or(Some(now)));
         let hears_most = 2 * health.heard.len() > health.members.len();
         let has_run = log.checkpoint().is_some() && log.last_cut()?.view >= log.home()?.number;
-        if !(may_propose && hears_most && has_run && now >= self.quiet_until) {
+        let has_settled = now >= self.settles_at || has_an_owner_stopped;
+        if !(may_propose && hears_most && has_run && has_settled && now >= self.quiet_until) {
             return None;
         }
         let is_calm = match has_teams {
@@ -177,8 +187,8 @@ impl Owners {
                 is_due.then(|| (home.placement.owners.clone(), Reason::Home(why)))?
             }
             None if health.is_at_home() && !is_anyone_late && !may_narrow => {
-                let terms = [FACTOR * usual + MARGIN, usual, self.demand.overrun(usual)];
-                self.debts.charge(now, health.members, &lateness, terms);
+                let all = health.members.iter().zip(&lateness).map(|(it, own)| (it, own, usual));
+                self.debts.charge(now, all, usual, &self.demand);
                 return None;
             }
             None => Choice::new(health, home, newest, &lateness, &slowdowns).improvement(

@@ -88,10 +88,11 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Whether to repeat an append that has failed after this time. An eviction goes to the log's old leader if that
-    /// was lost with the workers, and should not wait for the next proposal.
+    /// Whether to repeat an append that has failed after this time. An eviction or a handover goes to the log's old
+    /// leader if that was lost with the workers, and should not wait for the next proposal.
     pub fn is_worth_repeating(&self, age: Duration) -> bool {
-        matches!(self.reason, Reason::Eviction(_)) && age < TUNING.views.proposal_timeout
+        matches!(self.reason, Reason::Eviction(_) | Reason::Lateness(_))
+            && age < TUNING.views.proposal_timeout
     }
 }
 

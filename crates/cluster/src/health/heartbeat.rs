@@ -103,6 +103,8 @@ pub struct ProbeReport {
     pub refused: bool,
     /// The mean of the recent round trips.
     pub round_trip: Option<Duration>,
+    /// The newest of those.
+    pub last_round_trip: Option<Duration>,
 }
 
 /// What a worker has measured of itself.

@@ -110,6 +110,8 @@ pub struct Liveness {
     step: ((u64, u32), Duration),
     pinged: Duration,
     next_round: Duration,
+    /// The last tick began a round. Its heartbeat waits for the next, so that it has the answers.
+    was_round: bool,
     /// How many turns the peers on this machine have had.
     turns: usize,
     watches: BTreeMap<u64, Watch>,
@@ -219,7 +221,8 @@ impl Liveness {
         self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.detection.tick };
         // The first heartbeat after a pause tells the coordinators how long it was.
         let has_woken = std::mem::take(&mut self.clock.pause) >= TUNING.detection.tick;
-        let heartbeat = is_round || has_woken || wait >= Some(TUNING.detection.stall);
+        let was_round = std::mem::replace(&mut self.was_round, is_round);
+        let heartbeat = was_round || has_woken || wait >= Some(TUNING.detection.stall);
         // A spare has no work that would show that it is still starved.
         self.is_cpu_probe_wanted |= condition.activity == Activity::Spare;
         let cpu_probe = self.begin_cpu_probe(now);
@@ -419,6 +422,7 @@ impl Liveness {
             silence: watch.silence(now),
             refused: watch.refused,
             round_trip: watch.round_trips.mean(),
+            last_round_trip: watch.round_trips.0.front().copied(),
         });
         let (member, load, peers) = (self.me.clone(), self.load.clone(), peers.collect());
         let Self { beat, view_fingerprint, .. } = *self;

@@ -465,3 +465,85 @@ fn one_handover_leaves_out_a_silent_machine_although_its_workers_are_noticed_one
     rig.frozen.extend((0..7).map(Node::Worker));
     assert_eq!((rig.run(1000), rig.home().number), (0, 1));
 }
+
+/// The owners carry a load, in epochs that take this long. They answer pings later than the standbys do.
+fn load(rig: &mut Rig, took_micros: u32) {
+    rig.pace = Pace { took_micros, work_micros: 20_000, steps: 3, calls: 4000, ..rig.pace };
+    (rig.busy_workers, rig.has_short_epochs) = (2.0, true);
+}
+
+fn narrow_and_loaded() -> (Rig, usize) {
+    let (mut rig, owner) = narrow_and_distant();
+    load(&mut rig, 15_000);
+    owning(&rig).into_iter().for_each(|machine| delay(&mut rig, machine, 2));
+    assert_eq!(rig.run(5000), 0);
+    (rig, owner)
+}
+
+#[test]
+fn under_load_a_late_owner_goes_within_three_epochs_and_no_other_does() {
+    for phase in [0, 30, 60] {
+        let (mut rig, late) = narrow_and_loaded();
+        rig.run(phase);
+        let before = owning(&rig);
+        delay(&mut rig, late, 12);
+        load(&mut rig, 60_000);
+        assert_eq!(rig.run(180), 1);
+        assert_eq!(Vec::from_iter(before.difference(&owning(&rig)).copied()), [late]);
+    }
+}
+
+#[test]
+fn long_epochs_count_against_an_owner_only_as_far_as_its_pings_explain_them() {
+    let (mut rig, late) = narrow_and_loaded();
+    load(&mut rig, 500_000);
+    delay(&mut rig, late, 7);
+    assert_eq!(rig.run(300), 0);
+}
+
+#[test]
+fn a_machine_that_was_late_as_an_owner_is_not_the_next_heir_although_it_is_prompt_as_a_standby() {
+    let (mut rig, first) = narrow_and_loaded();
+    let team = team_of(&rig, first);
+    let mut tried = BTreeSet::new();
+    for _ in 0..2 {
+        let owner = owning(&rig).into_iter().find(|it| team.contains(it)).unwrap();
+        delay(&mut rig, owner, 12);
+        load(&mut rig, 60_000);
+        assert_eq!(rig.run(180), 1);
+        delay(&mut rig, owner, 0);
+        load(&mut rig, 15_000);
+        assert_eq!(rig.run(4000), 0);
+        tried.insert(owner);
+    }
+    assert!(tried.len() == 2 && owning(&rig).is_disjoint(&tried), "{:?}", owning(&rig));
+}
+
+#[test]
+fn of_a_few_owners_one_that_freezes_goes_within_70_ms_and_so_does_the_next_at_once() {
+    for phase in [0, 30, 60] {
+        let (mut rig, _) = narrow_and_loaded();
+        rig.run(phase);
+        for machine in owning(&rig)
+            .into_iter()
+            .filter(|it| !team_of(&rig, 4).contains(it))
+            .take(2)
+            .collect::<Vec<_>>()
+        {
+            rig.frozen.extend([2 * machine, 2 * machine + 1].map(Node::Worker));
+            assert_eq!(rig.run(70), 1);
+            assert!(!owning(&rig).contains(&machine));
+            // The rig's workers read a view only with their next round.
+            rig.run(100);
+        }
+    }
+}
+
+#[test]
+fn a_late_owner_goes_although_another_team_has_only_machines_that_are_as_late() {
+    let (mut rig, late) = narrow_and_loaded();
+    team_of(&rig, 4).into_iter().for_each(|machine| delay(&mut rig, machine, 12));
+    rig.run(5000);
+    delay(&mut rig, late, 12);
+    assert_eq!((rig.run(1500), owning(&rig).contains(&late)), (1, false));
+}
