@@ -201,11 +201,17 @@ impl Driver {
                 });
             }
             Effect::ReadPieces { view, shard, offsets } => {
-                self.read_pieces_in = view;
+                self.read_pieces_in = self.read_pieces_in.max(view);
+                if view == 0 {
+                    world.count("reads for holes in standbys");
+                }
                 host.spawn(&self.shard_readers, |host| read_pieces(host, view, shard, offsets));
             }
             Effect::ReadAttachments { view, offsets } => {
-                self.read_pieces_in = view;
+                self.read_pieces_in = self.read_pieces_in.max(view);
+                if view == 0 {
+                    world.count("reads for holes in standbys");
+                }
                 host.spawn(&self.shard_readers, |host| read_attachments(host, view, offsets));
             }
             Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),

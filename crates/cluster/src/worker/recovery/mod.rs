@@ -9,7 +9,7 @@
 //!
 //! Earlier releases recorded no writes. The members run such an epoch again, and check its digest.
 
-mod output_reader;
+pub(super) mod output_reader;
 pub(super) mod planned_view;
 pub(super) mod redo;
 pub(super) mod shutdown;

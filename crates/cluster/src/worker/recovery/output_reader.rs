@@ -12,12 +12,12 @@ use crate::control::output::{self, Location, Place, Seal};
 use crate::worker::checkpoint::cuts::AcceptedCut;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::{Effect, Halt};
-use crate::{Wait, shard_reader};
+use crate::{ViewNumber, Wait, shard_reader};
 
 /// How many members read attachments in a recovery. More would only wait for the log's leader.
 const ATTACHMENT_READERS: usize = 8;
 
-pub(super) type LoggedOutput<'a> = (&'a AcceptedCut, Location<'a>, Seal);
+pub(crate) type LoggedOutput<'a> = (&'a AcceptedCut, Location<'a>, Seal);
 
 #[derive(Default)]
 pub(crate) struct OutputReader {
@@ -40,29 +40,36 @@ impl OutputReader {
         shards: u16,
         effects: &mut VecDeque<Effect>,
     ) -> Self {
-        let (mut reader, members, view) = (Self::default(), view.members.len(), view.number);
+        let (members, view) = (view.members.len(), view.number);
         let readers = members.min(ATTACHMENT_READERS) as u64;
         let [first, last] =
             [outputs.first(), outputs.last()].map(|it| it.map_or(0, |it| it.0.offset()));
+        let is_mine = |(accepted, location, _): &&LoggedOutput<'_>| match location {
+            Location::Pieces(places) => shard_reader(places[0].0, shards.into(), members) == *me,
+            Location::Attached(_) => {
+                let run = (accepted.offset() - first) * readers / (last + 1 - first);
+                run * members as u64 / readers == u64::from(*me)
+            }
+        };
+        Self::of_all(outputs.iter().filter(is_mine), view, effects)
+    }
+
+    /// Reads all of these itself. The log's answers name `view`.
+    pub(crate) fn of_all<'a>(
+        outputs: impl Iterator<Item = &'a LoggedOutput<'a>>,
+        view: ViewNumber,
+        effects: &mut VecDeque<Effect>,
+    ) -> Self {
+        let mut reader = Self::default();
         for (accepted, location, seal) in outputs {
             let (epoch, offset) = (accepted.cut().epoch, accepted.offset());
             match location {
-                Location::Pieces(places)
-                    if shard_reader(places[0].0, shards.into(), members) == *me =>
-                {
+                Location::Pieces(places) => {
                     reader.lacking.extend(*places);
                     reader.in_pieces.push((epoch, places.to_vec(), *seal));
                 }
-                Location::Pieces(_) => {}
                 Location::Attached(bytes) => {
-                    let run = (offset - first) * readers / (last + 1 - first);
-                    if run * members as u64 / readers == u64::from(*me) {
-                        reader.attached.entry(offset).or_default().push((
-                            epoch,
-                            bytes.clone(),
-                            *seal,
-                        ));
-                    }
+                    reader.attached.entry(offset).or_default().push((epoch, bytes.clone(), *seal));
                 }
             }
         }
@@ -102,7 +109,7 @@ impl OutputReader {
     }
 
     /// The outputs, once all have been read. It keeps none of them.
-    pub(super) fn finish(&mut self) -> Result<Option<Vec<(Epoch, Writes)>>, Halt> {
+    pub(crate) fn finish(&mut self) -> Result<Option<Vec<(Epoch, Writes)>>, Halt> {
         self.wait().is_none().then(|| std::mem::take(self).into_outputs()).transpose()
     }
 

@@ -6,7 +6,7 @@
 //! - When a view ends, the engine takes back its unconfirmed epochs, and its partitions become replicas.
 //! - `roles` decides which replicas the worker should have, for the newest view and for a planned one.
 //! - `loads` fetches those that it lacks from the newest checkpoint.
-//! - `sweep` keeps them up to date while the engine has nothing to do.
+//! - `sweep` keeps them up to date while the engine has nothing to do, and `holes` fetches what a silent owner has not fed.
 //! - A recovery brings those that the worker owns to the last cut, and promotes them into the engine.
 //! - `save_ahead` stores their writes meanwhile, if those are too many to hold.
 //!
@@ -20,6 +20,7 @@
 //!   worker [stores](super::checkpoint::keeper) that partition.
 
 mod checks;
+mod holes;
 mod loads;
 mod replica;
 mod roles;
@@ -35,6 +36,8 @@ use bytes::Bytes;
 use epochwright_engine::{Disk, DiskError, Epoch, Partition, PartitionId, Standby, Urgency};
 
 use self::checks::Checks;
+pub(super) use self::holes::FOR_STANDBYS;
+use self::holes::Holes;
 use self::loads::Loads;
 use self::replica::{Contents, Replica, Role};
 pub(super) use self::roles::Allowance;
@@ -64,6 +67,7 @@ pub(super) struct Replicas {
     /// The newest view may have accepted a replay that differed, and has announced no checkpoint yet.
     may_have_diverged: bool,
     loads: Loads,
+    holes: Holes,
     ahead: SavedAhead,
     checks: Checks,
     sweep: Sweep,

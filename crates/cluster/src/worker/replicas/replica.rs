@@ -161,7 +161,7 @@ impl Replica {
         }
     }
 
-    fn lacks_writes(&self, history: &History, cut: &Cut) -> bool {
+    pub(super) fn lacks_writes(&self, history: &History, cut: &Cut) -> bool {
         self.find((cut.epoch, cut.view)).is_err()
             && cut.logged_outputs().any(|(_, seal)| history.may_have_written(cut, seal, self.id))
     }

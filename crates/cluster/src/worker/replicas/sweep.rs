@@ -135,6 +135,7 @@ impl Replicas {
             it.stuck_since.is_some_and(|at| now - at >= PATIENCE) && !it.is_unfed_heir(now)
         });
         self.checks.advance(&mut cx.effects);
+        self.find_holes(cx);
         self.subscribe(cx);
         self.load_in_background(cx);
         self.sweep.bytes = self.partitions().map(Partition::fixed_bytes).sum();
