@@ -188,8 +188,11 @@ impl World {
                 let names = Vec::from_iter(view.members.iter().map(|member| &member.name));
                 self.trace(format_args!("{from:?}: view {} {verdict}: {names:?}", view.number));
                 self.count(if counts { "views" } else { "views ignored" });
-                if counts {
-                    let hosts = view.members.iter().map(|member| member.machine().into());
+                if let Some(newest) = log.control.view().filter(|_| counts) {
+                    if log.control.is_handed_over() {
+                        self.count("views with first owners");
+                    }
+                    let hosts = newest.members.iter().map(|member| member.machine().into());
                     let mut clocks = self.clocks.borrow_mut();
                     clocks.hosts.insert(view.number, hosts.collect());
                     let before = if was_staffed { clocks.machines } else { 0 };
@@ -248,6 +251,10 @@ impl World {
             ControlRecord::Lease(lease) => self.trace(format_args!("{from:?}: {lease:?}")),
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
+                let is_first = log.control.home().is_some_and(|it| it.number == view);
+                if counts && is_first && cut.checkpoint.is_some() && log.control.is_handed_over() {
+                    self.count("checkpoints with first owners");
+                }
                 let checkpoint = cut.checkpoint.as_ref().map(|checkpoint| checkpoint.epoch);
                 self.trace(format_args!(
                     "{from:?}: cut {view}/{epoch} {verdict}: ends {ends:?}, announces {checkpoint:?}"

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochwright_cluster::{ControlRecord, Handover};
+use epochwright_cluster::{ControlRecord, Handover, View};
 
 use crate::log::Stream;
 use crate::network::{NetworkFault, Node};
@@ -61,10 +61,25 @@ fn hand_over(world: &Rc<World>) -> Option<[usize; 2]> {
             Handover { number: view.number + 1, owners: owners.collect(), reason: String::new() };
         let id = world.below(handover.owners.len());
         let heir = &home.members[usize::from(handover.owners[id])];
-        (ControlRecord::Handover(handover), [view.owner_of(id as u32)?, heir].map(machine_of))
+        let sides = [view.owner_of(id as u32)?, heir].map(machine_of);
+        match world.one_in(8) {
+            true => (ControlRecord::View(with_other_keepers(world, home, handover)), sides),
+            false => (ControlRecord::Handover(handover), sides),
+        }
     };
     drop(world.append(Node::Coordinator(0), Stream::Control, record.encode().into()));
     Some(sides)
+}
+
+/// A new home view that begins with the handover. Some standbys become keepers, whether or not they have their copies.
+fn with_other_keepers(world: &World, home: &View, handover: Handover) -> View {
+    let mut next = View { number: handover.number, first_owners: handover.owners, ..home.clone() };
+    for (keeper, standby) in next.placement.owners.iter_mut().zip(&mut next.standbys) {
+        if world.one_in(3) {
+            std::mem::swap(keeper, standby);
+        }
+    }
+    View { follows_outage: true, ..next }
 }
 
 /// One side of a handover dies, is paused or is cut off, from just before it to just after it.

@@ -388,6 +388,7 @@ fn three_hundred_more_seeds_change_owners_often() {
     let counts = change_owners(15..315);
     for rarity in [
         "checkpoints that outlasted a handover",
+        "checkpoints with first owners",
         "compactions that outlasted a handover",
         "crashes in a handover",
         "cuts of the network in a handover",
@@ -398,6 +399,7 @@ fn three_hundred_more_seeds_change_owners_often() {
         "lookups that outlasted a handover",
         "old replies found after a handover",
         "pauses in a handover",
+        "reads for holes in standbys",
     ] {
         assert!(counts.get(rarity) >= Some(&10), "too few {rarity}: {counts:#?}");
     }

@@ -5,6 +5,9 @@
 //! other members own it, and makes the next view: that has only the members that own something, so steps
 //! wait for no other. They all stay members of the home view, so its checkpoints and compactions go on.
 //!
+//! A home view can name its [first owners](View::first_owners). That handover has the home view's own number, so an
+//! eviction need not bring the members that stand by into the steps.
+//!
 //! A handover fences earlier owners as any view does. It is meant for members that have standbys of their
 //! new partitions. One that has not asks for a new home view, so no answer depends on a good choice.
 
@@ -24,6 +27,12 @@ pub struct Handover {
 }
 
 impl Handover {
+    /// The one with which `home` begins. It makes no view if that has no first owners.
+    pub(crate) fn take_first(home: &mut View) -> Self {
+        let (number, owners) = (home.number, std::mem::take(&mut home.first_owners));
+        Self { number, owners, reason: "an eviction has kept the other owners".into() }
+    }
+
     /// The view that it makes, unless it does not fit `home`.
     ///
     /// Its members are in the order of their teams. So an heir takes its teammate's place, with that one's shards,
@@ -37,7 +46,7 @@ impl Handover {
         let members = members.collect::<Option<_>>()?;
         let index = |owner| owning.partition_point(|it| rank(it) < rank(owner)) as WorkerIndex;
         let owners = Vec::from_iter(self.owners.iter().map(index));
-        (owners.len() == home.placement.owners.len()).then(|| {
+        (!owners.is_empty() && owners.len() == home.placement.owners.len()).then(|| {
             let placement = Placement { workers: owning.len() as u16, owners };
             View::without_standbys(self.number, members, placement, home.secret)
         })

@@ -4,7 +4,7 @@
 //! Any process may append any record at any time, even an evicted worker. Every reader applies the
 //! same rules to the same records, so all readers agree on one history:
 //!
-//! - A view is accepted if its number is the next one, and its members run one version.
+//! - A view is accepted if its number is the next one, and its members run one version. It may begin with a [handover].
 //! - A [handover] makes a view too. It is accepted if its number is the next one, and it names members.
 //! - A cut is accepted if it was made in the newest view and names the last accepted cut.
 //! - A [restore's cut](restore) is accepted only if the log has no view yet.
@@ -51,6 +51,7 @@ use epochwright_engine::{Epoch, SchemaHistory, Topic, WorkerIndex};
 
 use self::attempts::{AcceptedAttempts, EpochAttempt};
 use self::events::{TopicEnds, WENT_BACK, raise};
+use self::handover::Handover;
 use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
 use crate::Cancellation;
@@ -164,10 +165,14 @@ impl ControlLog {
                             self.metadata.quarantine.streak.forget_failures();
                         }
                     }
-                    self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
+                    let mut home = view.clone();
+                    let handover = Handover::take_first(&mut home);
+                    self.handed_over = handover.view(&home);
+                    self.metadata.handover = self.handed_over.is_some().then_some(handover);
                     self.time.machines = self.time.machines.max(view.machines());
-                    (self.home, self.intent) = (Some(view.clone()), None);
-                    (self.handed_over, self.metadata.handover) = (None, None);
+                    (self.home, self.intent) = (Some(home), None);
+                    let view = self.handed_over.as_ref().unwrap_or(view);
+                    self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
                 }
                 is_accepted
             }

@@ -70,6 +70,10 @@ pub struct View {
     /// The same as `standbys`, for each partition's third copy. It is empty if there are no teams.
     #[serde(default, skip_serializing_if = "is_default")]
     pub second_standbys: Vec<WorkerIndex>,
+    /// By partition, the owners with which it begins, as if a [handover](crate::Handover) had followed at once. It is empty
+    /// if every member owns what it stores, and in all views but the record's own.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub first_owners: Vec<WorkerIndex>,
 }
 
 impl View {
@@ -79,7 +83,7 @@ impl View {
         placement: Placement,
         secret: Secret,
     ) -> Self {
-        let (standbys, follows_outage, teams, second_standbys) = Default::default();
+        let (standbys, follows_outage, teams, second_standbys, first_owners) = Default::default();
         Self {
             number,
             members,
@@ -89,6 +93,7 @@ impl View {
             follows_outage,
             teams,
             second_standbys,
+            first_owners,
         }
     }
 

@@ -239,7 +239,7 @@ impl Coordinator {
         } else if faults.iter().any(|(faulty, _)| health.is_in_steps(faulty)) {
             TUNING.views.eviction_delay
         } else if evicted.iter().any(|(_, it)| *it == Fault::Dead || it.is_about_store()) {
-            // Only checkpoints wait for a member that owns nothing, and a new home view ends every handover.
+            // Only checkpoints wait for a member that owns nothing, and a new home view costs a pause.
             TUNING.detection.overdue
         } else {
             TUNING.detection.blocking

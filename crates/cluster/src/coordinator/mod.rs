@@ -318,7 +318,12 @@ impl Coordinator {
         } else {
             *due = now + TUNING.views.proposal_timeout;
             let follows_outage = change.is_for_outage(&health, &self.probation);
-            ControlRecord::View(View { follows_outage, ..plan() })
+            let mut view = View { follows_outage, ..plan() };
+            if matches!(change.reason, Reason::Eviction(_)) {
+                view.first_owners =
+                    owners::first_owners(&health, &self.log, &view).unwrap_or_default();
+            }
+            ControlRecord::View(view)
         };
         let is_eviction = matches!(change.reason, Reason::Eviction(_));
         let evidence = if is_eviction { self.evidence.clone() } else { Vec::new() };

@@ -15,6 +15,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use epochwright_engine::WorkerIndex;
+
 use super::choice::{Choice, FACTOR, MARGIN, holders, is_clearly_later, is_ready, largest_share};
 use super::debts::Debts;
 use super::demand::Demand;
@@ -25,7 +27,7 @@ use super::laggards::Laggards;
 use super::reputations::Reputations;
 use super::{Proposal, Reason};
 use crate::tuning::TUNING;
-use crate::{ControlLog, ControlRecord, Handover, Member};
+use crate::{ControlLog, ControlRecord, Handover, Member, View};
 
 #[derive(Debug, Default)]
 pub(super) struct Owners {
@@ -48,7 +50,7 @@ pub(super) struct Owners {
 }
 
 impl Owners {
-    /// Every member is an owner in a home view, and the late ones should not stay so for long.
+    /// A home view may make every member an owner, and the late ones should not stay so for long.
     pub(super) fn home_changed(&mut self, now: Duration) {
         (self.troubled, self.quiet_until, self.settles_at) = (now, now, now);
         self.demand.owners_changed(now, false);
@@ -162,7 +164,8 @@ impl Owners {
         let bond = why_home(health, log, is_upgrading);
         self.bound_since = bond.and(self.bound_since.or(Some(now)));
         let hears_most = 2 * health.heard.len() > health.members.len();
-        let has_run = log.checkpoint().is_some() && log.last_cut()?.view >= log.home()?.number;
+        let has_run = log.checkpoint().is_some()
+            && (log.is_handed_over() || log.last_cut()?.view >= log.home()?.number);
         let has_settled = now >= self.settles_at || has_an_owner_stopped;
         if !(may_propose && hears_most && has_run && has_settled && now >= self.quiet_until) {
             return None;
@@ -210,6 +213,27 @@ impl Owners {
         });
         Some(Proposal { record, reason, evidence: Vec::new() })
     }
+}
+
+/// The owners with which the view of an eviction should begin, so that no member that stands by joins the steps without
+/// need. There are none unless all members have what they would own and store, and nothing forbids a handover.
+pub(super) fn first_owners(
+    health: &ClusterHealth<'_>,
+    log: &ControlLog,
+    next: &View,
+) -> Option<Vec<WorkerIndex>> {
+    let newest = health.newest.filter(|_| !health.is_at_home())?;
+    let places = Vec::from_iter(newest.members.iter().map(|it| next.index_of(it)));
+    let owners = newest.placement.owners.iter().zip(&next.placement.owners);
+    let owners =
+        Vec::from_iter(owners.map(|(it, keeper)| places[usize::from(*it)].unwrap_or(*keeper)));
+    let mut after = log.clone();
+    after.accept(log.next_offset(), &ControlRecord::View(next.clone()));
+    let is_sound = BTreeSet::from_iter(&owners).len() < next.members.len()
+        && next.members.iter().all(|it| is_ready(health, it))
+        && next.partitions().all(|id| next.owner_of(id).is_some_and(|it| health.holds(it, id)))
+        && why_home(health, &after, false).is_none();
+    is_sound.then_some(owners)
 }
 
 /// Why every member should own what it stores, however late it is.

@@ -438,9 +438,6 @@ impl Worker {
                 }
                 assert!(self.entered < cx.history.view_number(), "a view is entered twice");
                 self.entered = cx.history.view_number();
-                if !cx.history.log().is_handed_over() {
-                    self.steps.fetches = Default::default();
-                }
                 let recovery = Recovery::begin(cx, &mut self.replicas, since)?;
                 self.relay.serve(cx);
                 Ok((Phase::Recovering(Box::new(recovery)), Some(cx.now.elapsed)))

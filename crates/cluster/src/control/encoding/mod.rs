@@ -49,10 +49,16 @@ const POSTBAG: postbag::cfg::Full =
 type Feature = (&'static str, fn(&ControlRecord) -> bool);
 
 /// The fields that were added after the first release of this format, and that a reader must not skip.
-const FEATURES: &[Feature] = &[(
-    "handover",
-    |record| matches!(record, ControlRecord::Cut(cut) if cut.metadata.handover.is_some()),
-)];
+const FEATURES: &[Feature] = &[
+    (
+        "handover",
+        |record| matches!(record, ControlRecord::Cut(cut) if cut.metadata.handover.is_some()),
+    ),
+    (
+        "first_owners",
+        |record| matches!(record, ControlRecord::View(view) if !view.first_owners.is_empty()),
+    ),
+];
 
 /// Why a reader cannot go past a record.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

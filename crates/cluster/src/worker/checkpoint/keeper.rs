@@ -26,6 +26,8 @@ pub(crate) struct Keeper {
     /// In ascending order.
     partitions: Vec<PartitionId>,
     flight: Option<Flight>,
+    /// That view had first owners, so it has no recovery of its own to complete.
+    began_handed_over: bool,
     /// When it read the cuts that took that view's first and last checkpoint.
     taken: Option<[Duration; 2]>,
     pub(crate) is_compaction_behind: bool,
@@ -57,7 +59,9 @@ pub(crate) struct KeeperReport {
 impl Keeper {
     pub(crate) fn open(cx: &mut Context, view: View, me: WorkerIndex) {
         let partitions = view.placement.owned_by(me).collect();
-        cx.keeper = Self { view: Some(view.number), partitions, ..Self::default() };
+        let began_handed_over = cx.history.log().is_handed_over();
+        cx.keeper =
+            Self { view: Some(view.number), partitions, began_handed_over, ..Self::default() };
         let from = cx.history.checkpoint().cloned();
         cx.effects.push_back(Effect::OpenSnapshots { view, me, from });
     }
@@ -71,9 +75,9 @@ impl Keeper {
         self.view == Some(view)
     }
 
-    /// Whether that home view has had a cut, with which it took its first checkpoint.
-    pub(crate) fn has_run_in(&self, view: ViewNumber) -> bool {
-        self.is_open_in(view) && self.taken.is_some()
+    /// Whether its home view has had a cut, with which it took its first checkpoint, or has needed no recovery.
+    pub(crate) fn has_run(&self) -> bool {
+        self.taken.is_some() || self.began_handed_over
     }
 
     pub(crate) fn first_snapshot_unseen(&mut self) {
@@ -177,8 +181,8 @@ impl Keeper {
 
     /// The schedule with which an owner goes on after a handover. All owners agree on its flight.
     pub(crate) fn schedule(&self, history: &History, now: Duration) -> CheckpointSchedule {
-        let taken = self.taken.expect("a handover follows the home view's first cut");
-        CheckpointSchedule::resume(self.part(), taken, history, now)
+        let resume = |taken| CheckpointSchedule::resume(self.part(), taken, history, now);
+        self.taken.map(resume).unwrap_or_default()
     }
 
     /// What a member that owns nothing should tell worker 0 now. It is repeated, since a message may be lost.

@@ -192,6 +192,12 @@ impl Replicas {
             && kept.any(|it| it.reach < cx.history.last_epoch() && is_long(it.unfed_since))
     }
 
+    /// Whether it has every partition that it should store, and the log still has all writes that those lack.
+    pub(super) fn can_store_all(&self, cx: &Context) -> bool {
+        let is_ready = |it: &Replica| it.is_held() && it.reach >= cx.history.base();
+        cx.keeper.partitions().iter().all(|id| self.all.get(id).is_some_and(is_ready))
+    }
+
     /// How many owned partitions have yet to be loaded.
     pub(super) fn lacking(&self) -> usize {
         self.owned().filter(|replica| !replica.is_held()).count()

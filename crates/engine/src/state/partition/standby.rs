@@ -87,8 +87,10 @@ impl Standby {
         self.partition.remove_published(epoch, unpublished);
     }
 
-    /// As [`Engine::checkpoint`](crate::Engine::checkpoint). `time` is that of the epoch.
+    /// As [`Engine::checkpoint`](crate::Engine::checkpoint). `time` is that of the epoch. Only one checkpoint is in flight
+    /// at a time, so this one has the changes of any earlier one that it has not been told to release.
     pub fn checkpoint(&mut self, epoch: Epoch, time: u64) -> Changes {
+        self.partition.join_unannounced();
         self.partition.checkpoint(epoch, time)
     }
 
