@@ -238,6 +238,7 @@ async fn main() -> Result<()> {
             follows_outage: false,
             teams: Vec::new(),
             second_standbys: Vec::new(),
+            first_owners: Vec::new(),
             number: 1,
             members: vec![],
             placement: Placement::even(args.partitions, 1),

@@ -45,6 +45,7 @@ fn view(number: u64) -> View {
         follows_outage: false,
         teams: Vec::new(),
         second_standbys: Vec::new(),
+        first_owners: Vec::new(),
     }
 }
 

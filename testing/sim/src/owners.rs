@@ -24,6 +24,15 @@ pub(crate) async fn hand_over_until(world: &Rc<World>, end: Option<Duration>) {
     let longest_gap = [60, 300, 1000][world.below(3)];
     loop {
         world.sleep_random(0..longest_gap).await;
+        let in_teams = world.log.borrow().control.home().map_or(0, |it| it.teams.len());
+        if in_teams > 0 && world.one_in(4) {
+            // The last outputs of some owners reach only the log, which leaves holes in their standbys.
+            let unfed = (0..in_teams).filter(|_| world.one_in(2));
+            let unfed = Vec::from_iter(unfed.map(|it| NetworkFault::NoFeed(Node::Worker(it))));
+            let shared = Rc::clone(world);
+            world.scheduler.spawn(async move { nemesis::trouble(&shared, unfed).await });
+            world.sleep_random(0..60).await;
+        }
         if world.scheduler.now() >= end {
             return;
         }

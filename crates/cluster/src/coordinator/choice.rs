@@ -153,6 +153,9 @@ impl<'a> Choice<'a> {
         let mut is_in = vec![true; all.len()];
         let mut best = self.deal(&is_in).expect("every partition has a holder");
         let equal_share = largest_share(&best);
+        // A late owner makes the load look larger, so replacing it is no reason to widen.
+        let is_settled = self.has_teams && !demand.is_too_much();
+        let carried = if is_settled { WORTHWHILE * largest_share(&self.present) } else { 0.0 };
         for (lateness, group) in groups {
             let mut without = is_in.clone();
             group.iter().for_each(|at| without[*at] = false);
@@ -166,6 +169,7 @@ impl<'a> Choice<'a> {
                 (is_late && demand.can_carry(share))
                     || (is_late && self.has_teams && stands_by && share <= FACTOR * equal_share)
                     || demand.has_headroom(share)
+                    || (share <= carried && (is_late || stands_by))
                     || share <= bearable * equal_share
             };
             if let Some(owners) = self.deal(&without).filter(fits) {

@@ -63,6 +63,12 @@ pub(super) struct Echoes {
 }
 
 impl Echoes {
+    /// The average round trip to the member's machine.
+    pub(super) fn of(&self, member: &Member) -> Duration {
+        let lateness = self.lateness.get(&member.incarnation);
+        lateness.map_or(Duration::MAX, |it| Duration::from_secs_f32(it.machine))
+    }
+
     /// By member. There is none until every member has been measured.
     pub(super) fn examine(
         &mut self,

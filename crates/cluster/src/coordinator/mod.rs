@@ -321,7 +321,7 @@ impl Coordinator {
             let mut view = View { follows_outage, ..plan() };
             if matches!(change.reason, Reason::Eviction(_)) {
                 view.first_owners =
-                    owners::first_owners(&health, &self.log, &view).unwrap_or_default();
+                    self.owners.first(&health, &self.log, &view).unwrap_or_default();
             }
             ControlRecord::View(view)
         };

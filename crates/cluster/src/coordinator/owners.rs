@@ -105,6 +105,33 @@ impl Owners {
             && owned.all(|id| holders(id, None).into_iter().any(is_heir))
     }
 
+    /// The owners with which the view of an eviction should begin, so that no member that stands by joins the steps without
+    /// need. There are none unless all members have what they would own and store, and nothing forbids a handover.
+    pub(super) fn first(
+        &self,
+        health: &ClusterHealth<'_>,
+        log: &ControlLog,
+        next: &View,
+    ) -> Option<Vec<WorkerIndex>> {
+        let newest = health.newest.filter(|_| !health.is_at_home())?;
+        let member = |at: WorkerIndex| &next.members[usize::from(at)];
+        let heir = |id| {
+            let holders = next.holders(id).filter(|it| health.holds(member(*it), id));
+            holders.min_by_key(|it| (self.echoes.of(member(*it)), *it))
+        };
+        let places = Vec::from_iter(newest.members.iter().map(|it| next.index_of(it)));
+        let owners = (0..).zip(&newest.placement.owners);
+        let owners = owners.map(|(id, it)| places[usize::from(*it)].or_else(|| heir(id)));
+        let owners = owners.collect::<Option<Vec<_>>>()?;
+        let mut after = log.clone();
+        after.accept(log.next_offset(), &ControlRecord::View(next.clone()));
+        let is_sound = BTreeSet::from_iter(&owners).len() < next.members.len()
+            && next.members.iter().all(|it| is_ready(health, it))
+            && (0..).zip(&next.placement.owners).all(|(id, it)| health.holds(member(*it), id))
+            && why_home(health, &after, false).is_none();
+        is_sound.then_some(owners)
+    }
+
     pub(super) fn examine(
         &mut self,
         now: Duration,
@@ -213,27 +240,6 @@ impl Owners {
         });
         Some(Proposal { record, reason, evidence: Vec::new() })
     }
-}
-
-/// The owners with which the view of an eviction should begin, so that no member that stands by joins the steps without
-/// need. There are none unless all members have what they would own and store, and nothing forbids a handover.
-pub(super) fn first_owners(
-    health: &ClusterHealth<'_>,
-    log: &ControlLog,
-    next: &View,
-) -> Option<Vec<WorkerIndex>> {
-    let newest = health.newest.filter(|_| !health.is_at_home())?;
-    let places = Vec::from_iter(newest.members.iter().map(|it| next.index_of(it)));
-    let owners = newest.placement.owners.iter().zip(&next.placement.owners);
-    let owners =
-        Vec::from_iter(owners.map(|(it, keeper)| places[usize::from(*it)].unwrap_or(*keeper)));
-    let mut after = log.clone();
-    after.accept(log.next_offset(), &ControlRecord::View(next.clone()));
-    let is_sound = BTreeSet::from_iter(&owners).len() < next.members.len()
-        && next.members.iter().all(|it| is_ready(health, it))
-        && next.partitions().all(|id| next.owner_of(id).is_some_and(|it| health.holds(it, id)))
-        && why_home(health, &after, false).is_none();
-    is_sound.then_some(owners)
 }
 
 /// Why every member should own what it stores, however late it is.

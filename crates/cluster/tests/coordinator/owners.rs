@@ -132,28 +132,29 @@ fn a_standby_without_the_store_is_no_heir() {
 }
 
 #[test]
-fn a_late_machine_is_left_out_again_right_behind_the_first_cut_after_an_eviction() {
+fn a_late_machine_stays_out_when_a_dead_owner_is_evicted() {
     let mut rig = rig();
     delay(&mut rig, 4, 4);
     assert_eq!(rig.run(1000), 1);
     let dead = owning(&rig).into_iter().find(|it| !team_of(&rig, 4).contains(it)).unwrap();
     [2 * dead, 2 * dead + 1].into_iter().for_each(|worker| rig.kill(worker));
-    // The rig's recovery takes 300 ms, and no checkpoint follows.
-    rig.run(550);
-    assert_eq!((rig.view().number - rig.home().number, rig.home().members.len()), (1, 22));
+    assert_eq!((rig.run(100), rig.run(5000), rig.home().members.len()), (1, 0, 22));
     assert!(owning(&rig).len() == 4 && !owning(&rig).contains(&4), "{:?}", owning(&rig));
 }
 
 #[test]
-fn under_load_the_owners_are_few_again_after_an_eviction_although_nobody_is_late() {
+fn under_load_the_owners_are_few_again_after_a_move_although_nobody_is_late() {
     for (busy_workers, machines) in [(2.0, 4), (0.0, 11)] {
         let mut rig = rig();
         rig.busy_workers = busy_workers;
         rig.frozen = vec![Node::Worker(0), Node::Worker(1)];
         assert_eq!(rig.run(1000), 1);
+        rig.frozen.clear();
+        rig.workers[..2].iter_mut().for_each(|it| it.leaving = true);
         while rig.home().number == 1 {
             rig.run(10);
         }
+        (0..2).for_each(|worker| rig.kill(worker));
         rig.run(550);
         assert_eq!((owning(&rig).len(), rig.run(10_000)), (machines, 0));
     }
@@ -546,4 +547,23 @@ fn a_late_owner_goes_although_another_team_has_only_machines_that_are_as_late() 
     rig.run(5000);
     delay(&mut rig, late, 12);
     assert_eq!((rig.run(1500), owning(&rig).contains(&late)), (1, false));
+}
+
+#[test]
+fn replacing_a_late_owner_widens_nothing_although_it_has_made_the_load_look_larger() {
+    let (mut rig, late) = narrow_and_loaded();
+    delay(&mut rig, late, 12);
+    load(&mut rig, 60_000);
+    rig.busy_workers = 4.0;
+    assert_eq!((rig.run(1000), owning(&rig).len()), (1, 4));
+}
+
+#[test]
+fn the_eviction_of_a_silent_machine_is_one_view_and_changes_no_owner() {
+    let (mut rig, silent) = narrow_and_loaded();
+    rig.frozen.extend([2 * silent, 2 * silent + 1].map(Node::Worker));
+    assert_eq!(rig.run(1000), 1);
+    let before = rig.view().clone();
+    assert_eq!((rig.run(20_000), rig.home().members.len()), (1, 22));
+    assert!(rig.view().has_owners_of(&before));
 }

@@ -7,6 +7,8 @@
 //! |---|---|
 //! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [redo=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [loss-through=] [standbys=] [state=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
 //! | `view W..` | append the next view, as a coordinator would |
+//! | `team W.. [owner=]` | the same, but the first stores every partition and the others have standbys; it may name its first owner |
+//! | `hand-over W` | append a handover of all partitions |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
 //! | `drain VERSION` | ask the workers of that version to drain |
@@ -92,6 +94,8 @@ impl Runner for World {
                 names.iter().for_each(|name| self.start(name, application.clone(), &settings));
             }
             ("view", names) => self.propose(names),
+            ("team", names) => self.propose_team(names, arguments.lookup_parse("owner")?),
+            ("hand-over", [heir]) => self.hand_over(heir),
             ("go-back", []) => self.go_back(),
             ("intend", names) => {
                 self.intend(names, arguments.lookup_parse("ready")?.unwrap_or(false))
@@ -195,6 +199,8 @@ scenarios! {
     standbys
     standby_too_large
     standby_with_a_gap
+    silent_owner
+    first_owner_without_a_copy
     planned_move
     move_without_feeds
     newcomer_lists_the_store
@@ -216,6 +222,7 @@ scenarios! {
     trimming_during_a_move
     trimming_during_loads
     trimming_across_views
+    trimming_across_handovers
     trimming_behind_a_slow_audit
     divergence
     accepted_divergence

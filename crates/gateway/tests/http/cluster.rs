@@ -368,6 +368,7 @@ impl Cluster {
                 follows_outage: false,
                 teams: Vec::new(),
                 second_standbys: Vec::new(),
+                first_owners: Vec::new(),
             };
             state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);

@@ -452,6 +452,7 @@ mod tests {
             follows_outage: false,
             teams: Vec::new(),
             second_standbys: Vec::new(),
+            first_owners: Vec::new(),
         };
         let point = RestorePoint::new(&Checkpoint { epoch: 5, view }, 0, Default::default());
         let mut control = ControlLog::default();

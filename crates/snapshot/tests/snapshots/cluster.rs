@@ -75,6 +75,7 @@ impl Cluster {
                 follows_outage: false,
                 teams: Vec::new(),
                 second_standbys: Vec::new(),
+                first_owners: Vec::new(),
                 number: 0,
                 members: Vec::new(),
                 placement: placement.clone(),

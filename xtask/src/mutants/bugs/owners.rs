@@ -28,6 +28,18 @@ pub(super) const SEARCHES: Area = Area {
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
+        bug: "a standby that becomes a keeper leaves out what an abandoned checkpoint had",
+        edits: &[("engine/src/state/partition/standby.rs", "self.partition.join_unannounced();\n        self.partition.checkpoint(epoch, time)", "self.partition.checkpoint(epoch, time)")],
+    },
+    Mutant {
+        bug: "a view with first owners goes on with the snapshots of the home view before it",
+        edits: &[("cluster/src/worker/reactions.rs", "it.number < log.view_number()", "it.number < log.view_number() || log.is_handed_over()")],
+    },
+    Mutant {
+        bug: "a hole in a standby is filled with nothing",
+        edits: &[("cluster/src/worker/replicas/holes.rs", "parts.get(&(id, epoch))", "parts.get(&(id, 0))")],
+    },
+    Mutant {
         bug: "a checkpoint is announced before the members that own nothing have stored their parts",
         edits: &[("cluster/src/worker/checkpoint/keeper.rs", "!is_first || ", "true || !is_first || ")],
     },

@@ -74,7 +74,7 @@ pub(crate) struct StoreWatch {
     /// The same for the logs alone, in case the running audit has not ended by then.
     next_log_trim: Option<(TrimPoint, Duration)>,
     pub(crate) kept_for_loads: KeptForLoads,
-    /// The last view in which this was worker 0.
+    /// The last view in which this was worker 0. A handover's counts too.
     trims_in: ViewNumber,
     /// The view in which the running audit began.
     auditing: Option<ViewNumber>,
@@ -158,9 +158,13 @@ impl StoreWatch {
     /// Worker 0's next trim, once it is due. It and its audit outlast a view, since a listing of a
     /// large store may take longer than one.
     pub(crate) fn take_trim(&mut self, cx: &mut Context) -> Option<TrimPoint> {
-        let last_view = std::mem::replace(&mut self.trims_in, cx.history.home().number);
+        let last_view = std::mem::replace(&mut self.trims_in, cx.history.view_number());
         let (now, newest) = (cx.now.elapsed, cx.history.base());
-        if cx.history.checkpoint()?.view.number > last_view {
+        cx.history.checkpoint()?;
+        let later = || cx.history.cuts(newest..=Epoch::MAX);
+        if last_view < self.trims_in
+            && later().any(|it| it.checkpoint.is_some() && it.view > last_view)
+        {
             // Another worker 0 has announced a checkpoint since, and may have trimmed further.
             (self.next_trim, self.next_log_trim, self.kept_for_loads) = Default::default();
         }

@@ -79,6 +79,7 @@ impl Replicas {
                 (Some(Reading { reader, lacked }), now + TUNING.detection.overdue);
         }
         self.holes.next = Some((first, due));
+        self.sweep.wake_by(due);
     }
 
     /// Takes something from the log, by letting `give` pass it to the reader.

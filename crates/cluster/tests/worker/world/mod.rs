@@ -130,6 +130,25 @@ impl World {
         self.append(ControlRecord::View(view).encode().into());
     }
 
+    /// The first stores every partition, and the others have standbys of all.
+    pub(crate) fn propose_team(&mut self, names: &[&str], owner: Option<String>) {
+        let members = Vec::from_iter(names.iter().map(|name| self.members[*name].clone()));
+        let mut view = next_view(None, members.clone(), PARTITIONS, SECRET);
+        let all = |nth: usize| vec![nth.min(names.len() - 1) as u16; PARTITIONS as usize];
+        (view.number, view.members) = (self.decided.view_number() + 1, members);
+        (view.placement.owners, view.standbys, view.second_standbys) = (all(0), all(1), all(2));
+        let owner = names.iter().position(|it| Some(*it) == owner.as_deref());
+        view.first_owners = owner.map(all).unwrap_or_default();
+        self.append(ControlRecord::View(view).encode().into());
+    }
+
+    pub(crate) fn hand_over(&mut self, heir: &str) {
+        let heir = self.decided.home().unwrap().index_of(&self.members[heir]).unwrap();
+        let (number, owners) = (self.decided.view_number() + 1, vec![heir; PARTITIONS as usize]);
+        let handover = epochwright_cluster::Handover { number, owners, reason: String::new() };
+        self.append(ControlRecord::Handover(handover).encode().into());
+    }
+
     pub(crate) fn go_back(&mut self) {
         let mut view = self.decided.checkpoint().unwrap().view.clone();
         view.number = self.decided.view_number() + 1;

@@ -19,6 +19,7 @@ fn view(machines: u16) -> View {
         standbys: Vec::new(),
         follows_outage: false,
         second_standbys: Default::default(),
+        first_owners: Vec::new(),
         teams: Default::default(),
     }
 }
