@@ -29,6 +29,12 @@ pub(super) fn is_clearly_later(one: f32, other: f32) -> bool {
     one > FACTOR * other + MARGIN
 }
 
+/// A longer round trip than this is *later* than `other`. That counts only if epochs overrun too. Most of a prompt round
+/// trip is the wire's, so a machine that doubles the epochs may not double its pings.
+pub(super) fn tolerated(other: f32) -> f32 {
+    1.25 * other + MARGIN
+}
+
 /// Lists the members that could own a partition now, given the one that does. The one that stores it is first.
 pub(super) fn holders<'a>(
     health: &'a ClusterHealth<'_>,
@@ -94,11 +100,15 @@ impl<'a> Choice<'a> {
             *latest = of(heir).max(*latest);
         }
         let heirs_of = |it: &Member| heirs.get(it.machine()).copied().unwrap_or(usual);
-        let mut late = BTreeSet::from_iter(&self.present);
-        late.retain(|it| is_clearly_later(of(it), heirs_of(&self.members[usize::from(**it)])));
         let all = self.members.iter().zip(self.lateness).map(|(it, own)| (it, own, heirs_of(it)));
         debts.charge(now, all, usual, demand);
-        // A standby has less to do, so its pings flatter it. It replaces only an owner that is clearly late.
+        let mut late = BTreeSet::from_iter(&self.present);
+        late.retain(|it| {
+            let member = &self.members[usize::from(**it)];
+            let (own, heirs) = (of(it), heirs_of(member));
+            is_clearly_later(own, heirs) || (debts.is_due(member) && own > tolerated(heirs))
+        });
+        // A standby has less to do, so its pings flatter it. It replaces only an owner that is late.
         let stays = |it| self.has_teams && self.present.contains(&it) && !late.contains(&it);
         let next = || self.best(demand, usual, stays);
         let is_wider =
@@ -169,7 +179,7 @@ impl<'a> Choice<'a> {
                 (is_late && demand.can_carry(share))
                     || (is_late && self.has_teams && stands_by && share <= FACTOR * equal_share)
                     || demand.has_headroom(share)
-                    || (share <= carried && (is_late || stands_by))
+                    || (share <= carried && (lateness > tolerated(usual) || stands_by))
                     || share <= bearable * equal_share
             };
             if let Some(owners) = self.deal(&without).filter(fits) {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::choice::{FACTOR, MARGIN};
+use super::choice::{FACTOR, MARGIN, tolerated};
 use super::demand::Demand;
 use super::echoes::{Lateness, pause};
 use crate::Member;
@@ -41,7 +41,7 @@ impl Debts {
             let debt = self.debts.get(&member.incarnation).copied().unwrap_or(0.0);
             let debt = if lateness.has_stopped(usual) { 2.0 } else { debt };
             let (limit, latest) = (FACTOR * heirs + MARGIN, lateness.sudden.max(lateness.last));
-            let lost = if latest > limit { demand.overrun(now, usual, latest) } else { 0.0 };
+            let lost = demand.overrun(now, usual, latest - tolerated(heirs));
             let more = elapsed * lost / pause(usual) + weight * (lateness.last / limit - 1.0);
             (member.incarnation, (debt + more).clamp(0.0, 2.0))
         });

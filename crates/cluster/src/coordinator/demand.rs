@@ -145,12 +145,12 @@ impl Demand {
         self.busy.min(OVERHEAD * self.running.max(self.last_running))
     }
 
-    /// The part of the time that an owner with this `round_trip` has lately cost. That is what neither work nor steps with
-    /// the usual round trip explain of the epochs, as far as its own does.
+    /// The part of the time that an owner has lately cost, whose round trips are `excess` too long. That is what neither
+    /// work nor steps with the usual round trip explain of the epochs, as far as this excess does.
     ///
     /// A cut tells of the epoch before its own. Under load epochs follow each other at once, so the gaps between cuts
     /// tell sooner. The first epochs of a view have a backlog, and say nothing.
-    pub(super) fn overrun(&self, now: Duration, usual: f32, round_trip: f32) -> f32 {
+    pub(super) fn overrun(&self, now: Duration, usual: f32, excess: f32) -> f32 {
         let pace = self.last_pace;
         if pace.calls == 0 || now - self.owners_changed < TUNING.detection.pulse {
             return 0.0;
@@ -159,7 +159,7 @@ impl Demand {
         let length = pace.took().max(gap).as_secs_f32().max(f32::EPSILON);
         let (work, crossings) =
             (self.share * pace.work_micros as f32 / 1e6, 2.0 * f32::from(pace.steps));
-        (length - work - crossings * usual).min(crossings * (round_trip - usual)).max(0.0) / length
+        (length - work - crossings * usual).min(crossings * excess).max(0.0) / length
     }
 
     /// Whether the load is more than one worker could do.

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::choice::is_clearly_later;
+use super::choice::tolerated;
 use super::detector::median;
 use super::heartbeats::ClusterHealth;
 use crate::tuning::TUNING;
@@ -27,7 +27,7 @@ pub(super) struct Lateness {
     pub(super) machine: f32,
     /// The [worst](Self::worst) of what the probers report now.
     pub(super) last: f32,
-    /// The mean of the newest round trips to its machine, if that is clearly more than to the others. Otherwise 0.
+    /// The mean of the newest round trips to its machine, if that is more than to the others. Otherwise 0.
     pub(super) sudden: f32,
     /// For how long most of its probers have had no answer.
     pub(super) silence: f32,
@@ -119,7 +119,7 @@ impl Echoes {
         // A prober that has only just turned late makes all machines look later.
         let usual = usual.max(median(newest.iter().copied()).unwrap_or(0.0));
         let all = health.members.iter().zip(newest).map(|(member, newest)| {
-            let sudden = newest.filter(|it| is_clearly_later(*it, usual)).unwrap_or(0.0);
+            let sudden = newest.filter(|it| *it > tolerated(usual)).unwrap_or(0.0);
             Some(Lateness { sudden, ..*self.lateness.get(&member.incarnation)? })
         });
         all.collect()

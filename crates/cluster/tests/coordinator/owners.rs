@@ -567,3 +567,13 @@ fn the_eviction_of_a_silent_machine_is_one_view_and_changes_no_owner() {
     assert_eq!((rig.run(20_000), rig.home().members.len()), (1, 22));
     assert!(rig.view().has_owners_of(&before));
 }
+
+/// As recorded on shared hosts: pings that are not quite twice the usual ones, and epochs that are.
+#[test]
+fn a_mildly_late_owner_goes_only_if_the_epochs_show_it() {
+    let (mut rig, late) = narrow_and_loaded();
+    delay(&mut rig, late, 4);
+    assert_eq!(rig.run(5000), 0);
+    load(&mut rig, 32_000);
+    assert_eq!((rig.run(500), owning(&rig).contains(&late), rig.run(5000)), (1, false, 0));
+}
