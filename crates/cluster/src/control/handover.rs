@@ -6,7 +6,7 @@
 //! wait for no other. They all stay members of the home view, so its checkpoints and compactions go on.
 //!
 //! A home view can name its [first owners](View::first_owners). That handover has the home view's own number, so an
-//! eviction need not bring the members that stand by into the steps.
+//! eviction or a move need not bring the members that stand by into the steps.
 //!
 //! A handover fences earlier owners as any view does. It is meant for members that have standbys of their
 //! new partitions. One that has not asks for a new home view, so no answer depends on a good choice.
@@ -30,7 +30,7 @@ impl Handover {
     /// The one with which `home` begins. It makes no view if that has no first owners.
     pub(crate) fn take_first(home: &mut View) -> Self {
         let (number, owners) = (home.number, std::mem::take(&mut home.first_owners));
-        Self { number, owners, reason: "an eviction has kept the other owners".into() }
+        Self { number, owners, reason: "the last change of members has kept the owners".into() }
     }
 
     /// The view that it makes, unless it does not fit `home`.

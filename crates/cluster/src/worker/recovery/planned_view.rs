@@ -7,7 +7,7 @@
 //! 2. Future members load all that they will hold, as owners or as standbys, unless they have it already.
 //!    Nobody drops anything before the view, so no partition is ever without a standby because of it.
 //! 3. When all have reported that, the coordinator marks the intent ready.
-//! 4. Worker 0 appends the view behind one of its cuts.
+//! 4. Worker 0 appends the view behind one of its cuts. It keeps the owners that a handover has chosen, if it can.
 //!
 //! A failure at any point causes its own view, and the intent is forgotten. It outlasts a [handover](crate::Handover).
 //!
@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::PartitionId;
+use epochwright_engine::{PartitionId, WorkerIndex};
 
 use crate::tuning::TUNING;
 use crate::worker::Context;
@@ -135,6 +135,18 @@ impl PlannedView {
             self.handed_over.map_or(waited, |at| now - at) >= HANDOVER_DELAY
         };
         self.handed_over = is_due.then_some(now).or(self.handed_over);
-        is_due.then(|| self.view.clone())
+        let first_owners = || self.first_owners(cx).unwrap_or_default();
+        is_due.then(|| View { first_owners: first_owners(), ..self.view.clone() })
+    }
+
+    /// The present owners, if they are few and all keep their copies. So a machine that returns to its team joins no step.
+    fn first_owners(&self, cx: &Context) -> Option<Vec<WorkerIndex>> {
+        let (view, next) = (cx.history.view()?, &self.view);
+        let places = Vec::from_iter(view.members.iter().map(|it| next.index_of(it)));
+        let owners = (0..).zip(&view.placement.owners).map(|(id, owner)| {
+            next.holders(id).find(|it| Some(*it) == places[usize::from(*owner)])
+        });
+        let are_few = !next.teams.is_empty() && !view.has_owners_of(cx.history.home());
+        (are_few && !self.is_upgrade).then(|| owners.collect())?
     }
 }
