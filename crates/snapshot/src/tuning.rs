@@ -164,7 +164,7 @@ pub(crate) struct BackendTuning {
     pub(crate) least_gap: Duration,
     /// The gap after many. Full speed is back twice this long after they end.
     pub(crate) longest_gap: Duration,
-    /// More reads would only queue in the store, and look late there.
+    /// More reads would only queue in a busy store, and look late there. One that keeps up gets more.
     pub(crate) parallel_reads: usize,
     /// How long a signed URL is valid. S3 allows clocks to differ by as much in other requests.
     pub(crate) signed_for: Duration,

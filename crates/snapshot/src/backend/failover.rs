@@ -34,10 +34,10 @@ use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::advance::Advance;
+use super::read_window::ReadWindow;
 use crate::insistent::insist;
 use crate::store::SAMPLE;
 use crate::tuning::BACKEND;
@@ -92,7 +92,7 @@ impl<'a> Transfer<'a> {
 pub(super) struct Failover {
     gateways: Vec<Gateway>,
     turn: AtomicUsize,
-    reads: Semaphore,
+    reads: ReadWindow,
     /// The factor applied to the hedge delay. It is at least 1, and allows twice the recent
     /// latency.
     slowness: Mutex<f64>,
@@ -177,7 +177,7 @@ impl Failover {
         Self {
             gateways: endpoints.into_iter().map(gateway).collect(),
             turn: AtomicUsize::new(0),
-            reads: Semaphore::new(BACKEND.parallel_reads),
+            reads: ReadWindow::new(),
             slowness: Mutex::new(1.0),
             patience: Duration::ZERO,
             is_claimed: AtomicBool::new(false),
@@ -433,12 +433,12 @@ impl ObjectStore for Failover {
     }
 
     async fn get_confirmed(&self, name: &str, part: Part) -> Result<Bytes, Error> {
-        let _permit = self.reads.acquire().await.expect("the semaphore is never closed");
         let range = part.within(u64::MAX);
         let sample: Sample =
             &|it| it.store.get(name, Part::Last(BACKEND.sample_bytes)).map(|it| it.is_ok()).boxed();
         let download = Transfer { bytes: range.end - range.start, unseen: Duration::ZERO, sample };
-        let read = self.hedged_transfer(download, |it| it.store.get(name, part.clone())).await;
+        let read = self.hedged_transfer(download, |it| it.store.get(name, part.clone()));
+        let read = self.reads.admit(download.bytes, read).await;
         self.is_claimed.fetch_or(name == claim::OBJECT && read.is_ok(), Ordering::Relaxed);
         read
     }

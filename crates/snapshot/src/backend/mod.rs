@@ -10,6 +10,8 @@ mod advance;
 mod failover;
 mod folder;
 #[cfg(feature = "s3")]
+mod read_window;
+#[cfg(feature = "s3")]
 mod s3;
 #[cfg(feature = "s3")]
 mod s3_answers;
