@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{
-    Application, Batch, CoolDown, Disk, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor,
-    Outbox, Partition, Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp,
-    Urgency,
+    Application, Batch, CoolDown, Crowded, Disk, Engine, Epoch, EpochInput, EpochReport, Inbox,
+    Monitor, Outbox, Partition, Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret,
+    Stamp, Urgency,
 };
 
 /// What a worker gives to timers in a busy cluster.
@@ -28,6 +28,9 @@ pub struct Input {
     pub huge_write_bytes: Option<usize>,
     pub log_room: Option<usize>,
     pub write_limit: Option<usize>,
+    pub parks_at: Option<Duration>,
+    /// For worker 0.
+    pub crowded: Option<Crowded>,
 }
 
 /// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
@@ -105,6 +108,8 @@ impl Lockstep {
                 is_full: input.is_full,
                 huge_write_bytes: input.huge_write_bytes,
                 log_room: input.log_room,
+                parks_at: input.parks_at,
+                crowded: input.crowded.filter(|_| me == 0),
                 timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));

@@ -13,7 +13,7 @@
 mod overload;
 
 use std::cmp::max_by_key;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -121,6 +121,9 @@ pub(crate) struct InFlight {
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     queue: overload::Queue,
+    /// By submission, the calls that have waited for the store or a disk, and are [ready](Answer::Ready). They have
+    /// been through the queue once, and change no stage: if they are lost, their replies become overdue.
+    woken: BTreeMap<u64, BTreeSet<u64>>,
     /// Submissions that have been given some of their reply lines since the last flush.
     unflushed: Vec<u64>,
     sweep_at: Instant,
@@ -152,6 +155,7 @@ impl InFlight {
             pending: BTreeMap::new(),
             next_number: 0,
             queue: overload::Queue::new(),
+            woken: BTreeMap::new(),
             unflushed: Vec::new(),
             sweep_at: now,
             last_break: now,
@@ -219,7 +223,8 @@ impl InFlight {
     /// Returns an append to make now: the shard in whose name it is made, and its records. Pass
     /// the outcome to [`finish_append`](Self::finish_append).
     pub(crate) fn next_append(&mut self, now: Instant) -> Option<(u16, Records)> {
-        let ready = self.queue.ready_bytes();
+        self.woken.retain(|number, _| self.pending.get(number).is_some_and(|it| !it.abandoned));
+        let ready = self.queue.ready_bytes() + self.woken.len();
         if ready == 0
             || (ready < TUNING.append.record_bytes && self.shards.spaced_until(now).is_some())
         {
@@ -237,12 +242,16 @@ impl InFlight {
         // remainder.
         while bytes < 2 * TUNING.append.record_bytes
             && requests < max_calls
-            && let Some(number) = self.queue.pop(trend)
+            && let Some((number, only)) = (self.woken.pop_first().map(|it| (it.0, Some(it.1))))
+                .or_else(|| Some((self.queue.pop(trend)?, None)))
         {
             let pending =
                 self.pending.get_mut(&number).expect("every queued submission is pending");
             let (calls, functions) = (&pending.submission.calls, self.application.functions());
             for call in calls.unanswered(number * TICKETS_EACH, functions) {
+                if only.as_ref().is_some_and(|it| !it.contains(&(call.ticket % TICKETS_EACH))) {
+                    continue;
+                }
                 if dividing.is_none() && taker.is_none() {
                     taker = routing.and_then(|routing| routing.taker(&call, shard));
                 }
@@ -252,6 +261,9 @@ impl InFlight {
                 record.push(&call);
                 (requests, bytes) = (requests + 1, bytes + record.bytes() - before);
                 self.queue.credit -= overload::weight(record.bytes() - before);
+            }
+            if only.is_some() {
+                continue;
             }
             (pending.stage, pending.sent) = (Stage::Appending, now);
             numbers.push(number);
@@ -363,6 +375,11 @@ impl InFlight {
     ) -> bool {
         let (number, index) = split_ticket(reply.ticket, self.next_number);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
+        if reply.answer == Answer::Ready {
+            self.metrics.resent("asked", 1);
+            self.woken.entry(number).or_default().insert(index as u64);
+            return false;
+        }
         if reply.answer == Answer::SendAgain {
             if pending.abandoned {
                 return false;
@@ -440,7 +457,10 @@ impl InFlight {
 
     /// When [`advance`](Self::advance) or [`next_append`](Self::next_append) next has work.
     pub(crate) fn wake_at(&self, now: Instant) -> Instant {
-        let append_at = self.shards.spaced_until(now).filter(|_| self.queue.ready_bytes() > 0);
+        let append_at = self
+            .shards
+            .spaced_until(now)
+            .filter(|_| self.queue.ready_bytes() + self.woken.len() > 0);
         append_at.into_iter().fold(self.sweep_at, Instant::min)
     }
 

@@ -253,7 +253,9 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         Answer::IdExpired => Refusal::ID_EXPIRED.write(id, out),
         Answer::NotReadOnly => Refusal::NOT_READ_ONLY.write(id, out),
         Answer::NotFound => Refusal::NO_SUCH_REQUEST.write(id, out),
-        Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
+        Answer::Unfinished | Answer::SendAgain | Answer::Ready => {
+            Refusal::UNFINISHED.write(id, out)
+        }
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),
         Answer::TopicBlocked => Refusal::TOPIC_BLOCKED.write(id, out),
         Answer::TimeStandsStill => Refusal::TIME_STANDS_STILL.write(id, out),

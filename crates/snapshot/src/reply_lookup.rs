@@ -31,15 +31,21 @@ fn stack_of(lookup: &ReplyLookup) -> StackId {
     StackId { partition: lookup.partition, kind: expiry::reply_kind(&lookup.id) }
 }
 
-/// A two-generation cache of recently used indexes and blocks.
+/// Recently used indexes and blocks. They are apart, since a burst reads so many blocks that no index would stay.
 #[derive(Default)]
 pub(crate) struct Cache {
+    indexes: Generations,
+    blocks: Generations,
+}
+
+#[derive(Default)]
+struct Generations {
     young: BTreeMap<Extent, Bytes>,
     young_bytes: u64,
     old: BTreeMap<Extent, Bytes>,
 }
 
-impl Cache {
+impl Generations {
     fn get(&mut self, extent: Extent, generation_bytes: u64) -> Option<Bytes> {
         if let Some(bytes) = self.old.remove(&extent) {
             self.insert(extent, bytes, generation_bytes);
@@ -123,7 +129,7 @@ impl Writer {
         lookups: &mut [ReplyLookup],
         damage: &mut Damage,
     ) -> Result<(), Error> {
-        let indexes = self.read(seekers.keys().map(Segment::index)).await?;
+        let indexes = self.read(seekers.keys().map(Segment::index), |it| &mut it.indexes).await?;
         let mut candidates: BTreeMap<usize, Vec<Extent>> = BTreeMap::new();
         for (segment, seekers) in seekers {
             let index = indexes[&segment.index()].as_ref().map_err(Error::clone);
@@ -147,17 +153,30 @@ impl Writer {
             let large = blocks.iter().map(|block| block.bytes).filter(|bytes| *bytes > usual);
             lookups[*at].reserve(large.sum::<u64>() as usize)
         });
-        let blocks = self.read(candidates.values().flatten().copied()).await?;
-        for (at, extents) in candidates {
-            let (lookup, mut found) = (&mut lookups[at], None);
-            for extent in extents {
-                match blocks[&extent].clone().and_then(|it| reply_in(extent, &it, &lookup.id)) {
-                    Ok(reply) => found = reply.or(found),
+        let mut by_block: BTreeMap<Extent, Vec<usize>> = BTreeMap::new();
+        for (at, extents) in &candidates {
+            extents.iter().for_each(|extent| by_block.entry(*extent).or_default().push(*at));
+        }
+        let blocks = self.read(by_block.keys().copied(), |it| &mut it.blocks).await?;
+        let mut found = BTreeMap::new();
+        for (extent, seekers) in by_block {
+            let bytes = blocks[&extent].as_ref().map_err(Error::clone);
+            let block = bytes.and_then(|bytes| Blocks::open(extent, bytes));
+            for at in seekers {
+                match block
+                    .as_ref()
+                    .map_err(Error::clone)
+                    .and_then(|it| reply_in(it, &lookups[at].id))
+                {
+                    Ok(reply) => found.extend(reply.map(|reply| (at, reply))),
                     Err(error) => drop(damage.insert(at, error)),
                 }
             }
-            if lookup.reserve(found.as_ref().map_or(0, Vec::len)) {
-                lookup.reply = found;
+        }
+        for at in candidates.into_keys() {
+            let reply = found.remove(&at);
+            if lookups[at].reserve(reply.as_ref().map_or(0, Vec::len)) {
+                lookups[at].reply = reply;
             }
         }
         Ok(())
@@ -166,11 +185,12 @@ impl Writer {
     async fn read(
         &self,
         extents: impl Iterator<Item = Extent>,
+        part: fn(&mut Cache) -> &mut Generations,
     ) -> Result<BTreeMap<Extent, Result<Bytes, Error>>, Error> {
         let tuning = &self.snapshots.tuning;
         let (mut read, mut lacking) = (BTreeMap::new(), Vec::new());
         for extent in extents {
-            match self.cache.lock().get(extent, tuning.slice_bytes) {
+            match part(&mut self.cache.lock()).get(extent, tuning.slice_bytes / 2) {
                 Some(bytes) => drop(read.insert(extent, Ok(bytes))),
                 None => lacking.push(extent),
             }
@@ -183,7 +203,7 @@ impl Writer {
             let bytes = bytes.map(|bytes| Bytes::copy_from_slice(&bytes));
             // What is damaged must be read anew, since it may be put back.
             if let Some(bytes) = bytes.as_ref().ok().filter(|bytes| extent.is_intact(bytes)) {
-                self.cache.lock().insert(extent, bytes.clone(), tuning.slice_bytes);
+                part(&mut self.cache.lock()).insert(extent, bytes.clone(), tuning.slice_bytes / 2);
             }
             read.insert(extent, bytes);
         }
@@ -191,8 +211,7 @@ impl Writer {
     }
 }
 
-fn reply_in(extent: Extent, bytes: &[u8], id: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-    let block = Blocks::open(extent, bytes)?;
+fn reply_in(block: &Blocks, id: &[u8]) -> Result<Option<Vec<u8>>, Error> {
     let mut entries = block.entries();
     while let Some((key, reply)) = entries.next()?.filter(|(key, _)| key[1..] <= *id) {
         if key[1..] == *id {

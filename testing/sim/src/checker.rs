@@ -120,6 +120,7 @@ impl Checker {
                 | Answer::TimeStandsStill,
                 Some(_),
             )
+            | (Answer::Ready, Some(_))
             | (Answer::SendAgain | Answer::Quarantined, _) => {}
             (answer, _) => {
                 return Err(format!("{answer:?} is no answer to {:?}", attempt.request));

@@ -194,13 +194,14 @@ impl World {
                 Answer::IndexBuilding => "replies: index building",
                 Answer::OtherVersion => "replies: other version",
                 Answer::Sourced { .. } => "replies: with sources",
+                Answer::Ready => "replies: ready",
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
             });
             if let Err(broken) = self.checker.borrow_mut().replied(&reply, self.cluster_time()) {
                 self.fail(broken);
             }
-            if reply.answer == Answer::SendAgain {
+            if matches!(reply.answer, Answer::SendAgain | Answer::Ready) {
                 self.asked_again.borrow_mut().insert(reply.ticket);
             }
         }
@@ -219,6 +220,7 @@ impl World {
                 Answer::IndexBuilding,
                 Answer::ShortOfMemory,
                 Answer::SendAgain,
+                Answer::Ready,
                 Answer::Quarantined,
             ];
             let is_dropped =

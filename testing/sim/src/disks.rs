@@ -12,8 +12,8 @@ use crate::additions::nudge_clocks;
 use crate::world::World;
 use crate::{Run, events, scenario, timers};
 
-/// With this bit, the disks also stall.
-pub const SLOW_DISK_SEEDS: u64 = 1 << 6;
+/// With this bit, the disks also stall, and a worker that is short of memory refuses only what would grow it.
+pub const SLOW_DISK_SEEDS: u64 = 1 << 25;
 
 /// Runs one seed. `trace` prints what happens.
 pub fn disks(seed: u64, trace: bool) -> Run {
@@ -24,6 +24,9 @@ pub fn disks(seed: u64, trace: bool) -> Run {
         }
         world.config.settings.row_bytes = [0, 0, 0, 300][world.below(4)];
         world.config.has_slow_disks = seed & SLOW_DISK_SEEDS != 0;
+        if world.config.has_slow_disks {
+            world.config.settings.crowding_bytes = 0;
+        }
         (world.config.has_disks, world.config.has_additions) = (true, true);
     };
     let play = async move |world: Rc<World>| {

@@ -35,7 +35,7 @@ fn slow_calls_reads_and_timers_keep_every_promise() {
 fn rows_on_faulty_disks_keep_every_promise() {
     use epochwright_sim::HANDOVER_SEEDS;
     for first in [0, MAP_SEEDS | ROOMY_SEEDS, HANDOVER_SEEDS | ROOMY_SEEDS] {
-        let survey = survey_of(epochwright_sim::disks, first..first + 64, 5);
+        let survey = survey_of(epochwright_sim::disks, first..first + 96, 5);
         assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
         let counts = survey.counts;
         assert!(counts["reads from disks"] >= 3000, "{counts:#?}");
@@ -52,6 +52,7 @@ fn rows_on_disks_that_stall_keep_every_promise() {
         assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
         let counts = survey.counts;
         assert!(counts["reads from disks"] >= 500, "{counts:#?}");
+        assert!(counts["parked calls"] >= 10, "{counts:#?}");
     }
 }
 

@@ -10,7 +10,8 @@
 //!
 //! If the worker died, its partitions would go to the others, which would then die too. So as the
 //! process nears its limit, the worker first drops its standbys and every value that is not in use, and
-//! then makes every worker refuse new calls. If memory still grows, for example because a view gives it
+//! then refuses calls. If its own state is the cause, it is *crowded*, and refuses only those that would add to that.
+//! Otherwise, or if it goes on growing, it makes every worker refuse all new calls. If memory still grows, for example because a view gives it
 //! more rows than it can hold, it cancels its loads. The view cannot start then, and the worker reports
 //! that it is [out of memory](crate::Activity::OutOfMemory) until more workers join, or a later
 //! attempt fits. A planned move never gets that far: a worker that cannot hold what it would gain
@@ -18,7 +19,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::Partition;
+use epochwright_engine::{Crowded, Partition};
 
 use super::replicas::{Allowance, Replicas};
 use super::spiller::Spiller;
@@ -29,7 +30,7 @@ use super::{Context, Effect, Observation, Wake};
 const PAUSE_FACTOR: u32 = 6;
 /// Large values get at least this fraction of the memory for state, however large the rows are,
 /// so that calls can still read them.
-pub(super) const MIN_VALUE_DIVISOR: usize = 8;
+pub(crate) const MIN_VALUE_DIVISOR: usize = 8;
 
 /// How near the process is to its memory limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +48,7 @@ pub enum Pressure {
 #[derive(Default)]
 pub(super) struct MemoryGuard {
     pub(super) pressure: Pressure,
+    is_crowded: bool,
     spiller: Spiller,
     /// The memory that the partitions outside the engine take.
     standby_bytes: usize,
@@ -59,6 +61,19 @@ pub(super) struct MemoryGuard {
 }
 
 impl MemoryGuard {
+    pub(super) fn note_pressure(&mut self, cx: &mut Context, pressure: Pressure) {
+        let fixed: usize = cx.engine.partitions().map(Partition::fixed_bytes).sum();
+        self.pressure = pressure;
+        self.is_crowded = pressure == Pressure::Short && fixed > cx.settings.crowding_bytes;
+        cx.engine.set_short_of_memory(pressure >= Pressure::Short);
+    }
+
+    pub(super) fn crowded(&self, cx: &Context) -> Option<Crowded> {
+        let kind =
+            || if self.spiller.has_room(cx) { Crowded::Memory } else { Crowded::MemoryAndDisk };
+        self.is_crowded.then(kind)
+    }
+
     pub(super) fn is_intent_too_large(&self, replicas: &Replicas) -> bool {
         let both = self.too_large.zip(replicas.planned_view.as_ref());
         both.is_some_and(|((fingerprint, _), planned)| fingerprint == planned.fingerprint)

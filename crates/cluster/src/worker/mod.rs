@@ -78,6 +78,9 @@ use recovery::Recovery;
 use recovery::shutdown::Shutdown;
 use replicas::Replicas;
 
+/// Large values take at most this many times the memory limit on the local disk.
+const VALUE_DISK_FACTOR: u64 = 4;
+
 /// Feed it events with [`handle`](Self::handle), then call [`advance`](Self::advance), then carry
 /// out every [`next_effect`](Self::next_effect), and repeat.
 pub struct Worker {
@@ -152,8 +155,10 @@ impl Worker {
         }
     }
 
-    /// Gives it a place for the rows that do not fit in memory, before any event. Its loads should use that too.
+    /// Gives it a place for the rows and values that do not fit in memory, before any event. Its loads should use that too.
     pub fn use_disk(&mut self, disk: std::sync::Arc<epochwright_engine::Disk>) {
+        let bytes = (self.context.settings.memory_bytes as u64).saturating_mul(VALUE_DISK_FACTOR);
+        self.context.engine.keep_values_on(disk.clone(), bytes);
         self.context.disk = Some(disk);
     }
 
@@ -461,6 +466,7 @@ impl Worker {
                     carryover: &mut self.carryover,
                     store: &mut self.store,
                     pressure: self.memory_guard.pressure,
+                    crowded: self.memory_guard.crowded(cx),
                     oldest_load: self.replicas.loads_from(),
                     planned_view: self.replicas.planned_view.as_mut(),
                 };

@@ -32,6 +32,8 @@ pub(crate) enum Status {
     Finished(Outcome),
     Deferred(Lane),
     Shed,
+    /// It is shed too, but [comes back](super::parking) by itself.
+    Parked,
     SetAside,
     /// This is a replay, and the transaction ran out of stack in its first run.
     OutOfStack,
@@ -232,6 +234,9 @@ impl Attempt {
     }
 
     pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
+        if matches!(reason, DeferReason::Failed(Cause::Crowded)) {
+            self.refusal = Some(Answer::ShortOfMemory);
+        }
         self.is_waiting = reason.is_wait();
         self.has_only_spread = matches!(reason, DeferReason::Spreads);
         self.only_waits = matches!(reason, DeferReason::Failed(Cause::Slow))
@@ -251,6 +256,23 @@ impl Attempt {
                 status => status,
             },
         };
+    }
+
+    pub(super) fn may_park(&self, cx: &Context) -> bool {
+        cx.policy.parking.may_park(self.transaction.order, self.transaction.request)
+    }
+
+    /// Parks it if it may be, and only large values of this worker's keep it from running on.
+    pub(super) fn park_for_values(&mut self, missing: &MissingInput, cx: &mut Context) -> bool {
+        let own = missing.values.iter().filter(|(key, _)| cx.state.owns(key));
+        let values = Vec::from_iter(own.flat_map(|(key, extent)| cx.state.absent(key, *extent)));
+        let parks = !(values.is_empty() || missing.awaits_turn)
+            && cx.policy.may_park_for_values(self.transaction.order, self.transaction.request);
+        if parks {
+            cx.policy.parking.await_values(self.transaction.request, values);
+            self.status = Status::Parked;
+        }
+        parks
     }
 
     /// Whether it is slow. Rows that are not its own would lose its helper's work, or stall the step again.

@@ -80,8 +80,8 @@ impl Failures {
         let own = self.by_order.find(of_order(order), |it| it.0 == order).map(|it| it.1);
         let first = self.by_chain.find(of_chain(chain), |it| it.chain == chain);
         let inherited = first.filter(|first| first.order < order).map(|first| match first.cause {
-            Cause::Aborts => Cause::Behind,
-            Cause::TooLong | Cause::Overloaded => Cause::Busy,
+            Cause::Aborts | Cause::Cold => Cause::Behind,
+            Cause::TooLong | Cause::Overloaded | Cause::Crowded => Cause::Busy,
             cause => cause,
         });
         own.max(inherited).max((order >= self.end).then_some(Cause::Conflict))

@@ -84,7 +84,6 @@ impl<'a> PackedGroup<'a> {
         self.heading.key
     }
 
-    #[cfg(test)]
     pub(crate) fn headers(&self) -> impl Iterator<Item = VisitHeader> + use<'a> {
         read_all::<(VisitHeader, &[u8])>(self.visits).map(|(header, _)| header)
     }
@@ -234,6 +233,8 @@ struct Visited {
     /// Each different list of [`Operations`] that its groups have read.
     reads: SmallVec<[Range<usize>; 2]>,
     has_puts: bool,
+    /// Each visit must be checked by itself.
+    must_unpack: bool,
     sums: SmallVec<[Sum; 2]>,
     /// The minimum `room` of its groups.
     room: u32,
@@ -273,6 +274,7 @@ impl Groups {
                 groups,
                 reads,
                 has_puts,
+                must_unpack: false,
                 sums,
                 room,
                 found,
@@ -308,6 +310,13 @@ impl Groups {
         (visited.count, visited.room) =
             (visited.count + packed.count as usize, visited.room.min(room));
         visited.groups.push(group);
+    }
+
+    /// Has the passes unpack the groups that may add to the state.
+    pub(super) fn unpack_growing(&mut self, entities: &Entities) {
+        for visited in &mut self.visited {
+            visited.must_unpack = visited.has_puts || !entities.base(visited.entity).exists();
+        }
     }
 
     /// Each entity, and how many visits its groups have.
@@ -435,7 +444,7 @@ impl Visited {
         };
         let fits = |sum: &Sum| self.fits(sum, row);
         let size = row.small.len() + self.sums.len() * IntegerField::MAX_BYTES;
-        let is_whole = !entities[self.entity].is_in_escrow;
+        let is_whole = !entities[self.entity].is_in_escrow && !self.must_unpack;
         if is_whole
             && self.reads.iter().all(is_steady)
             && self.sums.iter().all(fits)

@@ -56,6 +56,7 @@ mod groups;
 mod huge_writes;
 mod loans;
 mod optimistic;
+mod parking;
 mod pass;
 mod policy;
 mod serial;
@@ -78,6 +79,7 @@ use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
 use loans::{LoanBudget, ReplayRoom, Right};
 use optimistic::Optimistic;
+pub(crate) use parking::Parking;
 use pass::Rules;
 pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};
@@ -465,8 +467,11 @@ impl Commit {
         if cx.policy.huge_writes.is_huge(returned) {
             cx.policy.huge_writes.close();
         }
+        if cx.policy.parking.has_cold_rows() {
+            self.optimistic.leave_out_cold(&mut visits, &mut groups, &self.entities, cx);
+        }
         self.optimistic.receive(&visits, &mut self.entities, cx.state);
-        self.optimistic.receive_groups(&groups, &mut self.entities, cx.state);
+        self.optimistic.receive_groups(&groups, &mut self.entities, cx);
         loans.lend_now(&mut self.entities, cx);
         peeks
     }

@@ -17,20 +17,27 @@ use super::write_room::Writer;
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
-use crate::model::key::EntityKey;
+use crate::model::key::{EntityKey, KeyRef};
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction};
 use crate::run::{CopyRequest, Origin, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::escrow::Totals;
-use crate::step::failure::{Cause, Chain};
+use crate::step::failure::{Cause, Chain, Failure};
 use crate::tuning::TUNING;
-use crate::{Abort, Sample, StepSummary, WorkerIndex};
+use crate::{Abort, Crowded, Sample, StepSummary, WorkerIndex};
 
 fn view(entities: &mut Entities, copies: &Copies) -> impl View {
     |key: &EntityKey, state: &State| match state.owns(key) {
         true => Some(entities.current(key.as_ref(), state).clone()),
         false => copies.read(key),
     }
+}
+
+/// Whether a run adds to this worker's entities what it has no room for.
+#[cold]
+fn crowds(crowded: Crowded, run: &Run, view: &mut impl View, state: &State) -> bool {
+    let mut own = run.writes().filter(|(key, _)| state.owns(key));
+    own.any(|(key, new)| view(key, state).is_some_and(|old| crowded.refuses(&old, new)))
 }
 
 #[derive(Default)]
@@ -59,7 +66,15 @@ impl Optimistic {
         self.arena.reserve(transactions.len());
         for some in transactions.chunks(TUNING.state.prefetch_batch) {
             cx.state.warm(some.iter().map(|packed| packed.root.hash()));
-            some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
+            if !cx.policy.parking.has_cold_rows() {
+                some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
+            }
+        }
+        if cx.policy.parking.has_cold_rows() {
+            // The disk has been asked for all of them by now. The wait is no part of any function's time.
+            transactions
+                .iter()
+                .for_each(|it| _ = cx.policy.parking.fetch(it.root.hash(), cx.state));
         }
         let budget = &mut cx.new_budget();
         let scratch = &mut Scratch::default();
@@ -87,7 +102,14 @@ impl Optimistic {
                 sent: 0..0,
             });
             let began = budget.since;
-            if let Some(run) = self.first_run(&mut local.attempt, scratch, budget, entities, cx) {
+            let attempt = &mut local.attempt;
+            let run = match cx.policy.parking.has_cold_rows() && attempt.may_park(cx) {
+                true => self.first_run_or_park(attempt, scratch, budget, entities, cx),
+                false => {
+                    self.first_run(attempt, &mut view(entities, &self.copies), scratch, budget, cx)
+                }
+            };
+            if let Some(run) = run {
                 let is_slow = budget.since - began > TUNING.commit.slow_run
                     && !cx.runner.slow.knows((request, None));
                 self.adopt(local, run, is_slow, entities, cx);
@@ -98,7 +120,8 @@ impl Optimistic {
         self.report_end(cx);
     }
 
-    fn first_run(
+    /// A row that the disk is slow to give counts as another worker's for this run, which so finds the other rows too.
+    fn first_run_or_park(
         &self,
         attempt: &mut Attempt,
         scratch: &mut Scratch,
@@ -106,7 +129,42 @@ impl Optimistic {
         entities: &mut Entities,
         cx: &mut Context,
     ) -> Option<Run> {
-        let view = &mut view(entities, &self.copies);
+        let (root, mut cold) = (attempt.transaction.root.hash(), Vec::new());
+        let usual = &mut view(entities, &self.copies);
+        if attempt.status != Status::Ready || attempt.is_suspect {
+            return self.first_run(attempt, usual, scratch, budget, cx);
+        }
+        if cx.policy.parking.fetch(root, cx.state) {
+            let mut patience = cx.policy.parking.patience;
+            let view = &mut |key: &EntityKey, state: &State| {
+                let is_cold = state.owns(key) && !state.fetch(key.hash(), &mut patience);
+                cold.extend(is_cold.then_some(key.hash()));
+                if is_cold { None } else { usual(key, state) }
+            };
+            let run = self.first_run(attempt, view, scratch, budget, cx);
+            cx.policy.parking.patience = patience;
+            if cold.is_empty() {
+                return run;
+            }
+            run.into_iter().for_each(|run| _ = cx.runner.discard(run));
+        } else {
+            cold.push(root);
+        }
+        cold.chunks(TUNING.state.prefetch_batch).for_each(|it| cx.state.warm(it.iter().copied()));
+        cold.iter()
+            .for_each(|hash| cx.policy.parking.await_row(attempt.transaction.request, *hash));
+        attempt.status = Status::Parked;
+        None
+    }
+
+    fn first_run(
+        &self,
+        attempt: &mut Attempt,
+        view: &mut impl View,
+        scratch: &mut Scratch,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) -> Option<Run> {
         if attempt.status != Status::Ready || attempt.is_suspect {
             attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;
@@ -119,6 +177,11 @@ impl Optimistic {
                     attempt.learn(run, None, &mut MissingInput::default(), cx);
                     DeferReason::Failed(Cause::Busy)
                 }
+                // An epoch without visits has no pass that would find this.
+                Ok(run) if cx.policy.crowded.is_some_and(|it| crowds(it, &run, view, cx.state)) => {
+                    cx.runner.discard(run);
+                    DeferReason::Failed(Cause::Crowded)
+                }
                 Ok(run) if !attempt.transaction.history.must_free => return Some(run),
                 Ok(run) => {
                     let frees = run.frees_memory(|key| view(key, cx.state));
@@ -130,11 +193,19 @@ impl Optimistic {
                     }
                     if frees { DeferReason::Frees } else { DeferReason::Spreads }
                 }
-                Err(missing) => missing.reason(|key, extent| {
-                    let is_new = attempt.transaction.order.lane() == Lane::New;
-                    (cx.state.owns(key) && (is_new || cx.lent.has_own_values(key, extent)))
-                        || self.copies.has(key.as_ref(), extent)
-                }),
+                Err(missing) => {
+                    let reason = missing.reason(|key, extent| {
+                        let is_new = attempt.transaction.order.lane() == Lane::New;
+                        (cx.state.owns(key) && (is_new || cx.lent.has_own_values(key, extent)))
+                            || self.copies.has(key.as_ref(), extent)
+                    });
+                    if matches!(reason, DeferReason::AwaitsStore)
+                        && attempt.park_for_values(&missing, cx)
+                    {
+                        return None;
+                    }
+                    reason
+                }
             },
         };
         attempt.defer_or_shed(reason, cx);
@@ -199,6 +270,37 @@ impl Optimistic {
         dry_run_again(self.local.iter_mut().map(|local| &mut local.attempt), view, cx);
     }
 
+    /// Fetches the rows of all visits together. It announces the visits whose rows are slow to come, and removes them.
+    pub(super) fn leave_out_cold(
+        &mut self,
+        visits: &mut Vec<(WorkerIndex, PackedVisit)>,
+        groups: &mut Vec<(WorkerIndex, PackedGroup)>,
+        entities: &Entities,
+        cx: &mut Context,
+    ) {
+        let keys = visits.iter().map(|it| it.1.key).chain(groups.iter().map(|it| it.1.key()));
+        keys.filter(|it| !entities.may_have(it.hash())).for_each(|it| cx.state.prefetch(it.hash()));
+        let mut parks = |key: KeyRef, headers: &mut dyn Iterator<Item = VisitHeader>| {
+            let parking = &mut cx.policy.parking;
+            if entities.may_have(key.hash()) || parking.fetch(key.hash(), cx.state) {
+                return false;
+            }
+            let headers = Vec::from_iter(headers);
+            if !headers.iter().all(|it| parking.may_park(it.order, it.request)) {
+                return false;
+            }
+            for VisitHeader { order, request, chain, .. } in headers {
+                parking.await_row(request, key.hash());
+                let failure = Failure { order, chain, cause: Cause::Cold };
+                cx.outbox.summary.failures.push(failure);
+                self.failures.note(failure);
+            }
+            true
+        };
+        visits.retain(|(_, it)| !parks(it.key, &mut [it.header].into_iter()));
+        groups.retain(|(_, it)| !parks(it.key(), &mut it.headers()));
+    }
+
     /// Records other workers' visits, which all arrive in one step.
     pub(super) fn receive(
         &mut self,
@@ -231,7 +333,7 @@ impl Optimistic {
         &mut self,
         groups: &[(WorkerIndex, PackedGroup)],
         entities: &mut Entities,
-        state: &mut State,
+        Context { state, policy, .. }: &mut Context,
     ) {
         for some in groups.chunks(TUNING.state.prefetch_batch) {
             let hashes = some.iter().map(|(_, group)| group.key().hash());
@@ -241,6 +343,9 @@ impl Optimistic {
                 let entity = entities.open(group.key(), state);
                 self.groups.receive(*from, group, entity, entities);
             }
+        }
+        if policy.crowded.is_some() {
+            self.groups.unpack_growing(entities);
         }
     }
 

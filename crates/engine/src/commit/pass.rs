@@ -17,6 +17,7 @@ use super::visits::{Arena, LocalTransaction, RemoteVisit, Visit, VisitHeader, al
 use super::write_room::Writer;
 use super::{Message, Status};
 use crate::commit::Context;
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Order};
@@ -24,7 +25,7 @@ use crate::run::{Checked, Run, RunMode, Verdict, add_all};
 use crate::state::{State, Work};
 use crate::step::failure::{Cause, Failure};
 use crate::tuning::TUNING;
-use crate::{Abort, FunctionId};
+use crate::{Abort, FieldId, FunctionId};
 
 #[derive(Clone, Copy)]
 pub(super) struct Rules {
@@ -139,6 +140,11 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
         let cause = match (result, &*abort) {
             (VisitResult::Fails(cause), _) => cause,
+            (VisitResult::Valid, None)
+                if self.crowds(visit) && against.is_none() && !header.aborted =>
+            {
+                Cause::Crowded
+            }
             (VisitResult::Valid | VisitResult::Postponed, None) => {
                 if against.is_none() && !header.aborted {
                     self.apply(header.order, visit, Writers::Of(header.chain), arena);
@@ -204,6 +210,18 @@ impl<'a, 'b> Pass<'a, 'b> {
             return self.defer_or_shed(local, cause, arena);
         }
         if matches!(local.attempt.status, Status::Finished(Ok(_))) {
+            if self.cx.policy.crowded.is_some()
+                && arena.visits[local.visits.clone()].iter().any(|visit| self.crowds(visit))
+            {
+                if !local.sent.is_empty() {
+                    self.announce(
+                        &local.header,
+                        Cause::Crowded,
+                        local.attempt.transaction.function,
+                    );
+                }
+                return self.defer_or_shed(local, Cause::Crowded, arena);
+            }
             // A transaction without remote visits can change only if its inputs do.
             let writers = if local.sent.is_empty() { inputs } else { Writers::Of(chain) };
             for at in local.visits.clone() {
@@ -272,7 +290,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
         let Context { runner, state, diagnostics, stats, policy, .. } = &mut *self.cx;
         let trace = &arena.traces[visit.trace.clone()];
-        let Checked { verdict, copy, size, output, mut recording, tick, .. } =
+        let Checked { verdict, copy, size, output, mut recording, tick, lacks, .. } =
             runner.check(key, header.request, header.is_traced, trace, row);
         let (now, name) = (runner.monitor.elapsed(), (header.order, header.request));
         let (took, of_function) = (now - self.budget.since, stats.functions.of(visit.function));
@@ -291,6 +309,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         match verdict {
             Verdict::Interrupted => VisitResult::Fails(Cause::TooLong),
             Verdict::Detour(detour) => VisitResult::Fails(detour.into()),
+            _ if lacks.is_some_and(|field| self.park(header, visit.entity, field)) => {
+                VisitResult::Fails(Cause::Cold)
+            }
             _ if size >> header.allowance > 0 => VisitResult::Fails(Cause::Conflict),
             Verdict::Different => VisitResult::Fails(Cause::Conflict),
             Verdict::Aborted(abort) => {
@@ -308,6 +329,26 @@ impl<'a, 'b> Pass<'a, 'b> {
             }
             Verdict::Same => self.mark_valid(visit, copy.row),
         }
+    }
+
+    /// Has a call wait for a large value that its visit reads, if it may be parked.
+    #[cold]
+    fn park(&mut self, header: &VisitHeader, entity: EntityId, field: FieldId) -> bool {
+        let Context { policy, state, .. } = &mut *self.cx;
+        let values = state.absent(self.entities.key(entity), CopyExtent::for_field(field));
+        let parks = !values.is_empty() && policy.may_park_for_values(header.order, header.request);
+        if parks {
+            policy.parking.await_values(header.request, values);
+        }
+        parks
+    }
+
+    /// Whether a valid visit adds what this worker has no room for.
+    #[inline(always)]
+    fn crowds(&self, visit: &Visit) -> bool {
+        self.cx.policy.crowded.zip(visit.validated).is_some_and(|(crowded, (old, new))| {
+            crowded.refuses(self.entities.row(old), self.entities.row(new))
+        })
     }
 
     /// Records that a visit is valid on the current row, and produces `row`.

@@ -27,6 +27,7 @@ use crate::run::{CopyRequest, RunMode, unstable_keys};
 use crate::state::State;
 use crate::step::failure::Cause;
 use crate::tuning::TUNING;
+use crate::{Crowded, WorkerIndex};
 
 #[derive(Default)]
 pub(super) struct Serial {
@@ -243,6 +244,15 @@ impl Serial {
             let mut missing = MissingInput::default();
             attempt.learn(run, Some(scratch), &mut missing, cx);
             return Some(missing);
+        }
+        let crowds = |(worker, crowded): &(WorkerIndex, Crowded)| {
+            let mut writes = run.writes().filter(|(key, _)| cx.state.owner(key.hash()) == *worker);
+            writes
+                .any(|(key, new)| self.copies.read(key).is_some_and(|it| crowded.refuses(&it, new)))
+        };
+        if cx.policy.all_crowded.iter().any(crowds) {
+            attempt.defer_or_shed(DeferReason::Failed(Cause::Crowded), cx);
+            return None;
         }
         let removed = run.removed_bytes();
         let is_large_removal = removed > TUNING.commit.large_removal_bytes && !attempt.must_finish;

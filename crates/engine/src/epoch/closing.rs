@@ -26,7 +26,8 @@ use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::plan::{Exception, Hints, Started};
 use crate::step::sublanes::Sublanes;
 use crate::{
-    Answer, Diagnostic, Epoch, EpochStats, PeerBatch, Plan, Position, StepSummary, WorkerIndex,
+    Answer, Diagnostic, Epoch, EpochStats, PeerBatch, Plan, Position, RequestHash, StepSummary,
+    WorkerIndex,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +48,8 @@ pub(crate) enum Message<'a> {
     Diagnostics(Order, #[serde(with = "serde_bytes")] &'a [u8]),
     /// To the owner of the root with this hash: a call has finished.
     Mark(#[serde(with = "postcard::fixint::le")] u64, Mark),
+    /// To the owner of a parked call's ID: its wait is over, and whether all has come.
+    Wake(RequestHash, bool),
 }
 
 /// What the offers have brought to one worker.
@@ -55,6 +58,7 @@ pub(crate) struct Closing<'a> {
     pub(crate) dispositions: Vec<(Order, Disposition<'a>)>,
     /// Those of the calls that have finished at its entities, each with that entity's hash.
     pub(crate) marks: Vec<(u64, Mark)>,
+    pub(crate) wakes: Vec<(RequestHash, bool)>,
     /// Those that its entities emitted.
     pub(crate) events: Vec<Committed<'a>>,
     /// Those of the transactions whose IDs it owns, each with its sender.
@@ -120,6 +124,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
                 outbox.summary.deferred += 1;
                 Disposition::Deferred(lane, history)
             }
+            (None, Status::Parked) => Disposition::Parked,
             (None, _) if unrefused.is_some() => Disposition::Shed(Answer::IndexBuilding),
             (None, _) if attempt.is_blocked => Disposition::TopicBlocked,
             (None, _) if history.must_free => Disposition::Shed(Answer::ShortOfMemory),
@@ -149,6 +154,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         encoded.clear();
         some.iter().for_each(|diagnostic| append(&mut encoded, diagnostic));
         outbox.send(cx.state.owner(request.short()), &Message::Diagnostics(order, &encoded));
+    }
+    for &(request, has_come) in cx.policy.parking.end_waits(cx.state) {
+        outbox.send(cx.state.owner(request.short()), &Message::Wake(request, has_come));
     }
     if !timers.is_empty() {
         outbox.send(0, &Message::Timers(timers.clone()));
@@ -209,7 +217,7 @@ pub(crate) fn receive<'a>(
     let mut marks = Vec::with_capacity(dispositions.capacity());
     let mut exceptions = Vec::from_iter(cancelled.iter().map(|order| (*order, Exception::Dropped)));
     let (mut loans, mut hints, mut events) = (Loans::default(), Hints::default(), Vec::new());
-    let (mut timers, mut diagnostics) = (Started::default(), Vec::new());
+    let (mut timers, mut diagnostics, mut wakes) = (Started::default(), Vec::new(), Vec::new());
     for (from, message) in messages(offers) {
         match message {
             Message::Disposition(order, disposition) => dispositions.push((order, disposition)),
@@ -221,6 +229,7 @@ pub(crate) fn receive<'a>(
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
             Message::Mark(root, mark) => marks.push((root, mark)),
+            Message::Wake(request, has_come) => wakes.push((request, has_come)),
             Message::Event(event) => events.push(event),
             Message::Diagnostics(order, some) => {
                 diagnostics.extend(read_all(some).map(|it| (order, from, it)));
@@ -231,6 +240,7 @@ pub(crate) fn receive<'a>(
     Closing {
         dispositions,
         marks,
+        wakes,
         events,
         diagnostics,
         loans,
@@ -265,6 +275,10 @@ pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
             Status::OutOfStack => Some(OUT_OF_STACK.0),
             Status::Shed => {
                 (stats.shed, of_function.shed) = (stats.shed + is_call, of_function.shed + 1);
+                continue;
+            }
+            Status::Parked => {
+                stats.parked += 1;
                 continue;
             }
             _ => continue,
@@ -307,7 +321,7 @@ fn answer<'a>(epoch: Epoch, attempt: &'a Attempt, cx: &Context) -> Option<Answer
             let (code, message) = OUT_OF_STACK;
             Some(Answer::Aborted { position, code, message })
         }
-        Status::Deferred(_) | Status::Shed => None,
+        Status::Deferred(_) | Status::Shed | Status::Parked => None,
         Status::Ready | Status::Elsewhere => {
             unreachable!("a transaction was left without a disposition")
         }
@@ -318,7 +332,7 @@ fn exception(status: &Status) -> Option<Exception> {
     match status {
         Status::Deferred(Lane::Serial) => Some(Exception::DeferredToSerial),
         Status::Deferred(_) => Some(Exception::Deferred),
-        Status::Shed => Some(Exception::Shed),
+        Status::Shed | Status::Parked => Some(Exception::Shed),
         Status::SetAside => Some(Exception::SetAside),
         Status::OutOfStack => Some(Exception::OutOfStack),
         Status::Finished(Err(abort)) if abort.is_out_of_stack() => Some(Exception::OutOfStack),

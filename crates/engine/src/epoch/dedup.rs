@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use crate::commit::Context;
+use crate::commit::{Context, Parking};
 use crate::epoch::dispatch;
 use crate::epoch::dispatch::Arrival;
 use crate::epoch::reply_lookup::ReplyLookups;
@@ -46,6 +46,7 @@ pub(crate) enum Disposition<'a> {
     Shed(#[serde(borrow)] Answer<'a>),
     /// It was shed, because it emits to a topic that takes no events now.
     TopicBlocked,
+    Parked,
 }
 
 /// The requests of one epoch whose IDs this worker owns.
@@ -196,6 +197,7 @@ impl Requests {
     pub(crate) fn close(
         mut self,
         mut dispositions: Vec<(Order, Disposition)>,
+        (parking, wakes): (&mut Parking, &[(RequestHash, bool)]),
         runner: &Runner,
         state: &mut State,
     ) -> Vec<(GatewayId, Bytes)> {
@@ -233,7 +235,10 @@ impl Requests {
                         others.iter().for_each(|it| self.replies.repeat(*it, id, &reply));
                     }
                 }
-                Disposition::Shed(_) | Disposition::TopicBlocked | Disposition::Deferred(..)
+                Disposition::Shed(_)
+                | Disposition::TopicBlocked
+                | Disposition::Parked
+                | Disposition::Deferred(..)
                     if has_expired =>
                 {
                     for waiter in admitted.waiters {
@@ -250,6 +255,14 @@ impl Requests {
                         self.replies.send(waiter, &answer);
                     }
                 }
+                Disposition::Parked => {
+                    for waiter in admitted.waiters {
+                        match waiter.fingerprint {
+                            Some(_) => parking.park(RequestHash::of(&state.secret, id), waiter),
+                            None => self.replies.send(waiter, &Answer::Unfinished),
+                        }
+                    }
+                }
                 Disposition::Deferred(lane, history) => {
                     (admitted.order, admitted.history) = (admitted.order.deferred(lane), history);
                     for lookup in admitted.waiters.iter().filter(|w| w.fingerprint.is_none()) {
@@ -262,6 +275,7 @@ impl Requests {
                 }
             }
         }
+        parking.close(wakes, &mut self.replies);
         self.replies.finish()
     }
 }

@@ -17,13 +17,14 @@ use crate::commit::{Context, Message};
 use crate::model::expiry;
 use crate::step::escrow::Grant;
 use crate::step::outbox::OutboxBuilder;
-use crate::{Epoch, Outbox, PeerBatch, Stamp, StepSummary};
+use crate::{Crowded, Epoch, Outbox, PeerBatch, Stamp, StepSummary, WorkerIndex};
 
 /// What all workers have heard before they run an epoch's transactions.
 pub(crate) struct Terms {
     pub(crate) stamp: Stamp,
     pub(crate) time_stands_still: bool,
     pub(crate) short_of_memory: bool,
+    pub(crate) crowded: Vec<(WorkerIndex, Crowded)>,
     pub(crate) store_is_late: bool,
     /// Some IDs that have no marks have yet to expire.
     pub(crate) has_unmarked: bool,
@@ -38,6 +39,7 @@ impl Terms {
             stamp,
             time_stands_still: summary.time_stands_still,
             short_of_memory: summary.short_of_memory,
+            crowded: summary.crowded.clone(),
             store_is_late: summary.store_is_late,
             has_unmarked: summary.unmarked.is_some_and(|it| !expiry::has_passed(it, stamp.time)),
             grants: summary.grants.clone(),
@@ -48,6 +50,7 @@ impl Terms {
         (cx.runner.stamp, cx.runner.time_stands_still) = (self.stamp, self.time_stands_still);
         cx.policy.note_store(self.store_is_late);
         cx.policy.is_short_of_memory = self.short_of_memory;
+        cx.policy.all_crowded.clone_from(&self.crowded);
     }
 
     /// Whether the next epoch may run on them. A grant that is no longer true is revoked, as in any epoch.

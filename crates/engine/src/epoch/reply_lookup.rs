@@ -21,6 +21,11 @@ use crate::model::waiter::{Answers, Waiter, is_reply};
 use crate::tuning::TUNING;
 use crate::{Answer, Client, PartitionId, Reservation, Retention};
 
+/// A worker queues as many searches as have ended in this many microseconds of the cluster's time, or the number below.
+/// Others would outlast their clients' patience, and their gateways would keep sending them again meanwhile.
+const PERIOD: u64 = 1_000_000;
+const MIN_SEARCHES: usize = 4096;
+
 /// A lookup in the store, which fills in `reply` if it finds one.
 #[derive(Clone, Debug, Default)]
 pub struct ReplyLookup {
@@ -57,6 +62,9 @@ pub(crate) struct ReplyLookups {
     pub(crate) answered: Vec<ReplyLookup>,
     cleared: BTreeMap<Vec<u8>, PartitionId>,
     room: Reservation,
+    /// The number of this period, and the searches that have ended in it and in the last.
+    period: u64,
+    ended: [usize; 2],
 }
 
 impl ReplyLookups {
@@ -96,9 +104,13 @@ impl ReplyLookups {
         waiter: Waiter,
         answers: &mut Answers,
     ) {
-        // One client alone may reach the limit, which leaves a quarter as much to the others.
+        // One client alone may reach a limit, which leaves a quarter as much to the others.
         let own = self.waiters_by_client.entry(Client::of_ticket(waiter.ticket)).or_default();
-        if *own + 4 * self.waiters < 5 * TUNING.replies.max_lookups {
+        let lately = self.ended[0].max(self.ended[1]).max(MIN_SEARCHES);
+        let searches = self.waiting.len();
+        let is_in_time =
+            (*own).min(searches) + 4 * searches < 5 * lately || self.waiting.contains_key(id);
+        if is_in_time && *own + 4 * self.waiters < 5 * TUNING.replies.max_lookups {
             let search = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
                 let (id, room) = (id.clone(), self.room.clone());
                 self.unasked.push(ReplyLookup { partition, id, room, ..ReplyLookup::default() });
@@ -115,6 +127,10 @@ impl ReplyLookups {
 
     /// Sends the results of the lookups that finished since the last epoch. `time` is this epoch's.
     pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
+        if std::mem::replace(&mut self.period, time / PERIOD) != time / PERIOD {
+            self.ended = [0, self.ended[0]];
+        }
+        self.ended[0] += self.answered.len();
         for ReplyLookup { id, mut reply, is_deferred, is_damaged, .. } in self.answered.drain(..) {
             let is_damaged = reply.take_if(|it| !is_reply(it)).is_some() || is_damaged;
             let search = self.waiting.remove(&id).expect("each lookup is answered once");
@@ -128,6 +144,7 @@ impl ReplyLookups {
                     (Some(reply), _) => answers.repeat(waiter, &id, reply),
                     (None, _) if is_damaged => answers.send(waiter, &Answer::Unfinished),
                     (None, None) if !is_deferred => answers.send(waiter, &Answer::NotFound),
+                    (None, Some(_)) if !is_deferred => answers.send(waiter, &Answer::Ready),
                     (None, _) => answers.send(waiter, &Answer::SendAgain),
                 }
             }
@@ -170,6 +187,21 @@ mod tests {
 
         lookups.hand_over(|_| false);
         assert!(!lookups.is_cleared(b"stays"));
+    }
+
+    #[test]
+    fn it_queues_no_more_searches_than_the_store_has_lately_answered() {
+        let (mut lookups, mut answers) =
+            (ReplyLookups::default(), Answers::new(Reservation::default()));
+        let waiter = Waiter { gateway: GatewayId(1), ticket: 0, fingerprint: None };
+        let queued = [0, 0, 0, 1, 2].map(|period| {
+            lookups.answered = std::mem::take(&mut lookups.unasked);
+            lookups.settle(period * PERIOD, &mut answers);
+            (0..5 * MIN_SEARCHES)
+                .for_each(|n| lookups.ask(0, &n.to_le_bytes(), waiter, &mut answers));
+            lookups.unasked.len() / MIN_SEARCHES
+        });
+        assert_eq!(queued, [1, 1, 2, 2, 2]);
     }
 
     #[test]

@@ -156,6 +156,7 @@ impl Timers {
             let is_shared = timer.root.tag() == job::TAG && order.lane() == Lane::Serial;
             spent.attempts += if is_shared { u32::from(state.placement.workers) } else { 1 };
             match disposition {
+                Disposition::Parked => unreachable!("no gateway would send a timer again"),
                 Disposition::Finished(answer) => {
                     spent.finished += 1;
                     count(&timer, answer, runner, stats);

@@ -25,10 +25,10 @@ pub trait Device: Send + Sync {
     fn is_ready(&self, urgency: Urgency) -> Result<(), DiskError>;
 
     /// Takes bytes for the blocks from `first` on, and does not wait for the disk. They can be read at once.
-    fn write(&self, first: u32, bytes: Bytes, urgency: Urgency) -> Result<WriteKey, DiskError>;
+    fn write(&self, first: u32, bytes: Bytes) -> Result<WriteKey, DiskError>;
 
     /// That write will not be read again.
-    fn forget(&self, key: &WriteKey);
+    fn forget(&self, key: &WriteKey, blocks: Range<u32>);
 
     /// Begins to fetch blocks that are about to be read, and does not wait for them.
     fn prefetch(&self, blocks: Range<u32>);
@@ -67,7 +67,7 @@ pub enum DiskError {
     Busy,
 }
 
-/// Where partitions put the rows for which memory has no room.
+/// Where partitions put the rows and large values for which memory has no room.
 pub struct Disk {
     pub(crate) device: Box<dyn Device>,
     free: Mutex<FreeBlocks>,
@@ -94,14 +94,10 @@ impl Disk {
         self.room.store(bytes, Relaxed);
     }
 
-    pub(crate) fn write(
-        self: &Arc<Self>,
-        bytes: Bytes,
-        urgency: Urgency,
-    ) -> Result<Extent, DiskError> {
+    pub(crate) fn write(self: &Arc<Self>, bytes: Bytes) -> Result<Extent, DiskError> {
         let count = u32::try_from(bytes.len().div_ceil(BLOCK_BYTES)).ok();
         let blocks = count.and_then(|it| self.free.lock().take(it)).ok_or(DiskError::Failed)?;
-        let written = self.device.write(blocks.start, bytes, urgency);
+        let written = self.device.write(blocks.start, bytes);
         let key = written.inspect_err(|_| self.free.lock().add(blocks.clone()))?;
         Ok(Extent { disk: Arc::clone(self), blocks, key })
     }
@@ -139,9 +135,15 @@ impl Extent {
     }
 }
 
+impl std::fmt::Debug for Extent {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.blocks.fmt(formatter)
+    }
+}
+
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.disk.device.forget(&self.key);
+        self.disk.device.forget(&self.key, self.blocks.clone());
         self.disk.free.lock().add(self.blocks.clone());
     }
 }

@@ -44,7 +44,7 @@ pub enum Answer<'a> {
     Shed,
     /// It was dropped without effect, because a worker is near its memory limit.
     ShortOfMemory,
-    /// Only for the gateway: the call was dropped while its ID was checked, or there was no memory
+    /// Only for the gateway: the call was dropped before it could run, or there was no memory
     /// for its reply. The gateway should send it again.
     SendAgain,
     /// It was dropped without effect, because workers keep failing and it may be the cause.
@@ -74,6 +74,8 @@ pub enum Answer<'a> {
         #[serde(with = "serde_bytes")]
         answer: &'a [u8],
     },
+    /// Only for the gateway: what this call has waited for has come. The gateway should send it again, and no other.
+    Ready,
 }
 
 /// The code of a call that hung or killed workers.

@@ -39,6 +39,8 @@ pub(crate) struct Checked {
     pub(crate) recording: Recording,
     /// The tick at which the verdict became clear.
     pub(crate) tick: u32,
+    /// The large value for want of which the verdict is `Different`.
+    pub(crate) lacks: Option<FieldId>,
     /// If so, another check on the same state may differ.
     pub(super) is_out_of_stack: bool,
 }
@@ -72,6 +74,7 @@ pub(super) fn check(
         output: 0,
         is_out_of_stack: false,
         verdict: None,
+        lacks: None,
         monitor: &**monitor,
         is_traced,
         function: Catalog::MISSING,
@@ -80,7 +83,7 @@ pub(super) fn check(
         recording: Recording::default(),
     };
     check.until_answer();
-    let Check { verdict, copy, size, output, recording, tick, is_out_of_stack, .. } = check;
+    let Check { verdict, copy, size, output, recording, tick, lacks, is_out_of_stack, .. } = check;
     Checked {
         verdict: verdict.expect("no call is waiting at the end of a trace"),
         copy,
@@ -88,6 +91,7 @@ pub(super) fn check(
         output,
         recording,
         tick,
+        lacks,
         is_out_of_stack,
     }
 }
@@ -112,6 +116,7 @@ struct Check<'a> {
     is_out_of_stack: bool,
     /// Once there is a verdict, the functions that are still running are only unwound.
     verdict: Option<Verdict>,
+    lacks: Option<FieldId>,
     monitor: &'a dyn Monitor,
     is_traced: bool,
     /// The running function, and the last tick that the trace has given.
@@ -244,7 +249,7 @@ impl Scope for Check<'_> {
             && matches!(row.get(field), Value::Elsewhere)
             && self.next().is_some()
         {
-            self.verdict = Some(Verdict::Different);
+            (self.verdict, self.lacks) = (Some(Verdict::Different), Some(field));
         }
         self.size += self.copy.weigh(field);
         self.copy.read(field, self.decoded)

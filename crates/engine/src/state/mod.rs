@@ -38,6 +38,8 @@ pub(crate) use partition::{EntryKey, Unmarked, field_key, split_field_key};
 pub use partition::{Partition, SavingAgain, Standby};
 pub(crate) use work::Work;
 
+use std::time::Duration;
+
 use crate::model::key::EntityKey;
 use crate::model::large::ValueCache;
 use crate::model::row::Row;
@@ -151,6 +153,20 @@ impl State {
     /// Prefetches the entities with these hashes into the CPU cache, or from the disk.
     pub(crate) fn warm(&self, hashes: impl Iterator<Item = u64>) {
         entities::warm(hashes.map(|hash| (&self.partition(hash).entities, hash)), false);
+    }
+
+    pub(crate) fn has_spilled(&self) -> bool {
+        self.partitions().any(|it| it.spilled_bytes() > 0)
+    }
+
+    /// Has the disk begin to fetch the entity with this hash, if it is there.
+    pub(crate) fn prefetch(&self, hash: u64) {
+        self.partition(hash).entities.prefetch_spilled(hash);
+    }
+
+    /// Whether reading the entity with this hash needs no more time than `patience`, which it uses up.
+    pub(crate) fn fetch(&self, hash: u64, patience: &mut Duration) -> bool {
+        self.partition(hash).entities.fetch(hash, patience)
     }
 
     /// Prefetches the memory that says whether these request IDs are new.

@@ -17,6 +17,8 @@ pub(crate) enum Cause {
     Behind,
     /// An entity would have answered differently.
     Conflict,
+    /// A row or a large value has yet to come, so the call is parked.
+    Cold,
     /// A time budget is exhausted.
     Busy,
     /// It waits for a [slow function](crate::run::slow), its own or another's.
@@ -27,6 +29,8 @@ pub(crate) enum Cause {
     Exposed,
     /// A time budget is exhausted, and too much work is waiting for it.
     Overloaded,
+    /// It would grow a [crowded](super::crowded) worker.
+    Crowded,
 }
 
 impl From<Detour> for Cause {

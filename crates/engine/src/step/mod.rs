@@ -1,5 +1,6 @@
 //! What goes into an epoch, what passes between its steps, and what comes out.
 
+pub(crate) mod crowded;
 pub(crate) mod directives;
 pub(crate) mod escrow;
 pub(crate) mod failure;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::model::stamp::{Epoch, Stamp};
 use crate::model::transaction::Order;
 use crate::state::Unmarked;
+use crate::step::crowded::Crowded;
 use crate::step::escrow::{Grant, Totals};
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
@@ -66,6 +68,13 @@ pub struct EpochInput {
     pub huge_write_bytes: Option<usize>,
     /// A transaction that writes more is shed, since the log would refuse its epoch. A replay ignores this.
     pub log_room: Option<usize>,
+    /// The worker's own clock, if gateways send a call again when it is [ready](crate::Answer::Ready). Otherwise no call is
+    /// parked. A replay ignores this.
+    pub parks_at: Option<Duration>,
+    /// A fetched value would be dropped again before a parked call had come back, so its calls are deferred.
+    pub drops_values_soon: bool,
+    /// Transactions that would add to this worker's state are shed. A replay ignores this.
+    pub crowded: Option<Crowded>,
 }
 
 /// What every worker must know after a step.
@@ -97,6 +106,8 @@ pub struct StepSummary {
     pub(crate) serial_busy: bool,
     /// Some worker is near its memory limit.
     pub(crate) short_of_memory: bool,
+    /// The workers whose state may not grow.
+    pub(crate) crowded: Vec<(WorkerIndex, Crowded)>,
     /// The store has not been answering some worker's requests for large values.
     pub(crate) store_is_late: bool,
     /// The epochs whose state some read still needs.
@@ -148,6 +159,7 @@ impl StepSummary {
         self.end = self.end.into_iter().chain(other.end).min();
         self.serial_busy |= other.serial_busy;
         self.short_of_memory |= other.short_of_memory;
+        self.crowded.extend(&other.crowded);
         self.store_is_late |= other.store_is_late;
         self.wants_opening |= other.wants_opening;
         self.pins.merge(other.pins);
@@ -243,6 +255,8 @@ pub struct EpochStats {
     pub shed: u64,
     /// Requests that had to wait for the store, because their ID may be old.
     pub cold_lookups: u64,
+    /// Calls that left the epoch to wait for a large value or a row.
+    pub parked: u64,
     /// Runs of whole transactions, the discarded ones included.
     pub runs: u64,
     /// Runs of one entity's part of a transaction, by its owner.

@@ -66,7 +66,7 @@ impl Device for MemoryDevice {
         if is_busy { Err(DiskError::Busy) } else { Ok(()) }
     }
 
-    fn write(&self, first: u32, bytes: Bytes, _: Urgency) -> Result<WriteKey, DiskError> {
+    fn write(&self, first: u32, bytes: Bytes) -> Result<WriteKey, DiskError> {
         let (it, start) = (&mut *self.lock(), first as usize * BLOCK_BYTES);
         let (fails, is_lost) =
             (it.strikes(it.fails_one_write_in), it.strikes(it.loses_one_write_in));
@@ -80,7 +80,7 @@ impl Device for MemoryDevice {
         if fails { Err(DiskError::Failed) } else { Ok(WriteKey::default()) }
     }
 
-    fn forget(&self, _: &WriteKey) {}
+    fn forget(&self, _: &WriteKey, _: Range<u32>) {}
 
     fn prefetch(&self, blocks: Range<u32>) {
         self.lock().prefetched.extend(blocks);
@@ -108,7 +108,7 @@ impl Device for MemoryDevice {
             return Ok(());
         }
         // A block's rows are at its start.
-        bytes[it.below(64) as usize] ^= 1 << it.below(8);
+        bytes[it.below(64.min(bytes.len() as u64)) as usize] ^= 1 << it.below(8);
         if it.below(2) == 0 { Ok(()) } else { Err(DiskError::Failed) }
     }
 

@@ -46,6 +46,7 @@ impl MemoryArgs {
             self.limit().map_or(usize::MAX, |limit| limit as usize).max(TUNING.memory.base_bytes);
         settings.memory_bytes = limit;
         settings.state_bytes = (limit - TUNING.memory.base_bytes) / 2;
+        settings.crowding_bytes = settings.state_bytes.max(limit / 4);
         settings.row_bytes = self.row_memory.map_or(usize::MAX, |kib| kib.saturating_mul(1024));
         settings.retention.reply_bytes = ((self.reply_memory as usize) << 20).min(limit / 16);
         settings.retention.repeat_bytes = settings.retention.repeat_bytes.min(limit / 32);
@@ -100,7 +101,7 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
                 tracing::warn!(
                     used_mib,
                     limit_mib,
-                    "short of memory, so new calls are refused; add workers, or give them more \
+                    "short of memory, so new calls are refused if they need more; add workers, or give them more \
                      memory"
                 );
             } else if before >= Pressure::Short && pressure < Pressure::Short {

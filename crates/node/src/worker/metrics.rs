@@ -284,6 +284,7 @@ impl Metrics {
                     ("read", stats.reads),
                     ("shed", stats.shed),
                     ("cold_lookup", stats.cold_lookups),
+                    ("parked", stats.parked),
                 ] {
                     m.requests.get_or_create(&[("outcome", outcome)]).inc_by(count);
                 }

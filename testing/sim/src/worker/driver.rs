@@ -334,6 +334,7 @@ impl Driver {
                 if self.helpers.as_ref().is_some_and(|it| it.take_late_messages() > 0) {
                     world.count("epochs that left a function in a helper");
                 }
+                (0..stats.parked).for_each(|_| world.count("parked calls"));
                 if stats.serial > 0 {
                     world.count("epochs with a serial lane");
                 }

@@ -375,6 +375,10 @@ async fn fetch(
     while let Some((wanted, with_neighbours)) = asked.next().await {
         let reader = reader.clone();
         host.spawn(&scope, async move |host| {
+            if let Ok(found) = wanted.read_from_disk() {
+                host.world.count("values from disks");
+                return host.tell(Event::Fetched { view, key: wanted.key, found: Ok(vec![found]) });
+            }
             host.world.count("fetches");
             if host.world.log.borrow().control.is_handed_over() {
                 host.world.count("fetches after a handover");

@@ -51,7 +51,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a deferred call outlives its ID",
-        edits: &[("engine/src/epoch/dedup.rs", "Disposition::TopicBlocked | Disposition::Deferred(..)", "Disposition::TopicBlocked")],
+        edits: &[("engine/src/epoch/dedup.rs", "| Disposition::Deferred(..)", "")],
     },
     Mutant {
         bug: "a reply is forgotten by the time of a checkpoint that may not be accepted",

@@ -49,6 +49,7 @@ pub(super) const AREAS: &[Area] = &[
     parts::AREA,
     large_values::AREA,
     disks::AREA,
+    disks::SLOW_AREA,
     standbys::AREA,
     owners::AREA,
     owners::SEARCHES,

@@ -1,8 +1,8 @@
 //! Fetches the large values that transactions are waiting for.
 //!
 //! Nothing is fetched in the background, so the network and the store transfer only what is read. A
-//! transaction that waits is deferred, and asks again at the end of every epoch. The queue is
-//! replaced each time, so it never holds values whose callers have gone.
+//! transaction that waits is parked or deferred. The queue is
+//! replaced after every epoch, so it never holds values whose callers have gone.
 //!
 //! Each value is a separate request, and a window limits the bytes in flight. A few long values can
 //! fill that window, so a slow request gives up its place. Otherwise all others would wait behind
@@ -21,11 +21,13 @@ use std::time::Duration;
 
 use epochwright_engine::{Absent, Found};
 
-use crate::worker::memory_guard::MemoryGuard;
+use crate::worker::memory_guard::{MIN_VALUE_DIVISOR, MemoryGuard};
 use crate::worker::{Context, Effect, Pressure, Wake};
 
-/// The most requests for large values in flight, which bounds the load on the store.
-const MAX_FETCHES: usize = 128;
+/// The most requests for large values in flight. The store's client sends as many of them as the store takes.
+const MAX_FETCHES: usize = 512;
+/// While memory is plentiful, the window has room for so many epochs' requests, since the store takes that long.
+const EPOCHS_IN_FLIGHT: usize = 4;
 /// A request gives up its place in the window after this long, so that others do not wait
 /// behind it.
 const SLOW_FETCH: Duration = Duration::from_millis(50);
@@ -75,6 +77,12 @@ impl Fetches {
             !self.asked.contains_key(key) && !self.unreadable.contains_key(key)
         });
         self.queue = new.take_while(fits).collect();
+    }
+
+    /// Whether the cache may have less room than the window.
+    pub(crate) fn are_dropped_soon(cx: &Context, pressure: Pressure) -> bool {
+        let least_room = cx.settings.state_bytes / MIN_VALUE_DIVISOR;
+        pressure > Pressure::Low || least_room / EPOCHS_IN_FLIGHT < cx.settings.fetch_bytes
     }
 
     /// Whether requests are out, and none has been answered for a long time.
@@ -143,8 +151,9 @@ impl Fetches {
         self.queue.front()?;
         let now = cx.now.elapsed;
         let mut bytes = self.bytes_in_window(now);
+        let epochs = if Self::are_dropped_soon(cx, memory.pressure) { 1 } else { EPOCHS_IN_FLIGHT };
         while self.asked.len() < MAX_FETCHES
-            && bytes < cx.settings.fetch_bytes
+            && bytes < cx.settings.fetch_bytes.saturating_mul(epochs)
             && let Some(wanted) = self.queue.pop_front()
         {
             if !cx.engine.still_lacks(&wanted) || self.asked.contains_key(&wanted.key) {

@@ -11,7 +11,8 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use super::{Cell, Content, Found, Large, Meter};
+use super::{Cell, Content, Found, Large, Meter, Shelf};
+use crate::model::disk::DiskError;
 use crate::tuning::TUNING;
 
 #[derive(Default)]
@@ -25,6 +26,7 @@ pub(crate) struct ValueCache {
     /// fetched only to lend them.
     fetched: Vec<Weak<Cell>>,
     lent_bytes: usize,
+    pub(crate) shelf: Option<Shelf>,
 }
 
 impl ValueCache {
@@ -94,6 +96,7 @@ impl ValueCache {
         spares_used: bool,
         mut on_drop: impl FnMut(&Arc<[u8]>),
     ) -> bool {
+        self.shelf.iter_mut().for_each(Shelf::make_way);
         for _ in 0..TUNING.state.max_examined_values {
             let is_over = self.bytes() > keep;
             // The queue is processed even when memory is plentiful, or overwritten entries would
@@ -102,11 +105,20 @@ impl ValueCache {
             let is_old = |(_, since): &mut (_, u64)| {
                 is_due && *since + TUNING.state.min_cached_epochs <= self.now
             };
-            let Some((entry, _)) = self.queue.pop_front_if(is_old) else { return false };
+            let Some((entry, since)) = self.queue.pop_front_if(is_old) else { return false };
             let Some(cell) = entry.upgrade() else { continue };
             if !is_over || (cell.is_used.swap(false, Relaxed) && spares_used) {
                 self.queue.push_back((entry, self.now));
-            } else if let Some(content) = cell.content.lock().take() {
+                continue;
+            }
+            // A checkpoint frees many values at once, so they get a little time to reach the disk.
+            let shelved = self.shelf.as_mut().map(|shelf| shelf.add(&cell));
+            if shelved == Some(Err(DiskError::Busy)) && self.bytes().saturating_sub(keep) < keep / 2
+            {
+                self.queue.push_front((entry, since));
+                return false;
+            }
+            if let Some(content) = cell.content.lock().take() {
                 on_drop(&content.value);
             }
         }
@@ -139,6 +151,24 @@ mod tests {
         assert_eq!(values[1].value_id(), Large::new([2; 300].into()).value_id());
         assert_ne!(values[1], Large::new([2; 300].into()), "the store may have lost it");
         assert_ne!(values[1], values[2]);
+    }
+
+    #[test]
+    fn dropped_values_come_back_from_the_disk_unless_it_has_no_room_or_damages_them() {
+        let (mut cache, device) = (ValueCache::default(), crate::testing::MemoryDevice::default());
+        let disk = crate::Disk::new(device.clone());
+        cache.shelf = Some(Shelf::new(disk.clone(), 3 * crate::BLOCK_BYTES as u64));
+        let values = [1, 2, 3, 4].map(|byte| stored(&mut cache, byte));
+        cache.forget_readers();
+        cache.shrink(0, true, |_| ());
+        let read = |large: &Large| large.absent(0, Vec::new).unwrap().read_from_disk();
+        let count = || values.iter().filter(|large| read(large).is_ok()).count();
+        assert_eq!((count(), &*read(&values[3]).unwrap().value), (3, &[4; 300][..]));
+
+        device.lock().bytes[3 * crate::BLOCK_BYTES] ^= 1;
+        assert_eq!((count(), read(&values[3]).err()), (2, Some(DiskError::Failed)));
+        drop(values);
+        assert_eq!(disk.used_bytes(), 0);
     }
 
     #[test]

@@ -9,14 +9,18 @@
 //! - A value from the store fills a cell only if its hash matches, so a late or stale one does no harm.
 
 mod cache;
+mod shelf;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 pub(crate) use cache::ValueCache;
 use parking_lot::Mutex;
+pub(crate) use shelf::Shelf;
 
+use super::disk::{BLOCK_BYTES, DiskError, Extent};
 use crate::{Malformed, PartitionId};
 
 #[derive(Clone, Debug)]
@@ -34,6 +38,7 @@ pub(crate) struct Cell {
     /// It has been read since the cache last looked at it.
     is_used: AtomicBool,
     content: Mutex<Option<Content>>,
+    on_disk: Mutex<Option<Arc<Extent>>>,
 }
 
 #[derive(Debug)]
@@ -206,6 +211,38 @@ impl Absent {
 
     pub fn matches(&self, found: &Found) -> bool {
         self.key == found.key && self.value_id == found.value_id
+    }
+
+    /// Has the local disk begin to fetch it, and returns whether that has it.
+    pub fn prefetch(&self) -> bool {
+        let blocks = 0..self.bytes().div_ceil(BLOCK_BYTES);
+        self.extent().inspect(|extent| extent.prefetch(blocks)).is_some()
+    }
+
+    /// It does not wait for the disk. It copies and hashes the value, so call it off the engine's thread.
+    pub fn read_from_disk(&self) -> Result<Found, DiskError> {
+        let (extent, mut bytes) = (self.extent().ok_or(DiskError::Failed)?, vec![0; self.bytes()]);
+        let read = extent.read(0, &mut bytes, Some(&mut Duration::default()));
+        match read.map(|()| Found::new(&self.key, &bytes)) {
+            Ok(found) if self.matches(&found) => Ok(found),
+            Err(DiskError::Busy) => Err(DiskError::Busy),
+            _ => {
+                self.cell.upgrade().inspect(|cell| *cell.on_disk.lock() = None);
+                Err(DiskError::Failed)
+            }
+        }
+    }
+
+    fn extent(&self) -> Option<Arc<Extent>> {
+        self.cell.upgrade()?.on_disk.lock().clone()
+    }
+
+    /// Whether it is in memory now, or in no row any more. It then counts as read.
+    pub(crate) fn has_come(&self) -> bool {
+        self.cell.upgrade().is_none_or(|cell| {
+            cell.is_used.store(true, Relaxed);
+            cell.content.lock().is_some()
+        })
     }
 
     /// Whether it is still as it was in `large`, and has not been written again meanwhile.

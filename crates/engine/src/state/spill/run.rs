@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::model::disk::{BLOCK_BYTES, Disk, DiskError, Extent, Urgency};
+use crate::model::disk::{BLOCK_BYTES, Disk, DiskError, Extent};
 use crate::model::encoding::{append_bytes, read_all};
 use crate::state::records::Record;
 
@@ -54,7 +54,7 @@ impl Run {
             block.checksum = xxh3_64(bytes);
         }
         let tags = rows.iter().map(|(hash, _)| tag(*hash)).collect();
-        let extent = disk.write(bytes.into(), Urgency::Usual)?;
+        let extent = disk.write(bytes.into())?;
         Ok(Self { extent, blocks: blocks.into(), tags, live: rows.len() })
     }
 

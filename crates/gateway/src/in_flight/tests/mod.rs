@@ -295,6 +295,22 @@ fn a_call_whose_id_was_checked_is_sent_again_at_once() {
 }
 
 #[test]
+fn a_call_that_is_ready_is_sent_again_without_those_that_still_wait() {
+    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = in_flight(now);
+    submit(&mut in_flight, 3, &client, now);
+    let (mut shard, record) = in_flight.next_record(now).unwrap();
+    for ticket in tickets(record).into_iter().rev() {
+        in_flight.appended(shard, Some(ticket), now);
+        assert!(in_flight.next_record(now).is_none());
+        in_flight.replied([Reply { ticket, answer: Answer::Ready }].into_iter(), now);
+        let again;
+        (shard, again) = in_flight.next_record(in_flight.wake_at(now)).unwrap();
+        assert_eq!(tickets(again), [ticket]);
+    }
+}
+
+#[test]
 fn a_call_that_its_client_has_given_up_is_not_sent_again() {
     let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = in_flight(start);

@@ -17,13 +17,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwright_engine::{BLOCK_BYTES, Device, Disk, DiskError, Urgency, WriteKey};
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
 use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
@@ -32,8 +32,10 @@ use self::queue::WriteQueue;
 use super::guard::CallGuard;
 
 /// Rows do not make the file grow into this last fraction of its file system. A log may need it, and Kubernetes
-/// evicts pods at a tenth. Optional writes leave twice as much.
+/// evicts pods at a tenth.
 const RESERVE_DIVISOR: u64 = 8;
+/// While less than this fraction is free, optional writes end, and give their space back.
+const OPTIONAL_DIVISOR: u64 = 2;
 /// How often a reader looks for a block while it waits. An SSD takes about this long.
 const POLL_GAP: Duration = Duration::from_micros(50);
 /// A worker that restarts for its disk tells the next process in this variable how often that has happened.
@@ -45,7 +47,10 @@ const PROBATION: Duration = Duration::from_secs(3600);
 
 struct SpillFile {
     file: Arc<File>,
+    /// Writes below this need no new space.
     length: AtomicU64,
+    is_space_short: AtomicBool,
+    has_holes: AtomicBool,
     queue: Arc<WriteQueue>,
     delay: Option<Delay>,
     /// Ends the process.
@@ -91,20 +96,37 @@ impl SpillFile {
         }
         posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
         let written = Arc::clone(&file);
-        let queue = WriteQueue::start(move |key, first, bytes| {
+        let queue = WriteQueue::start(move |key, Range { start: first, end }, bytes| {
+            if bytes.is_empty() {
+                let hole =
+                    FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+                _ = fallocate(&written, hole, offset(first) as i64, offset(end - first) as i64);
+                return Ok(());
+            }
             // The kernel would read the rest of a block first.
             let mut blocks = vec![0; bytes.len().next_multiple_of(BLOCK_BYTES)];
             blocks[..bytes.len()].copy_from_slice(bytes);
             cipher::apply(key, first, &mut blocks);
             written.write_all_at(&blocks, offset(first))
         })?;
-        Ok(Self { file, length: 0.into(), queue, delay: delay.map(Delay::new), on_loss })
+        let (length, is_space_short, has_holes) = Default::default();
+        Ok(Self {
+            file,
+            length,
+            is_space_short,
+            has_holes,
+            queue,
+            delay: delay.map(Delay::new),
+            on_loss,
+        })
     }
 
-    fn may_grow(&self, urgency: Urgency) -> bool {
-        let shares = if urgency == Urgency::Optional { 2 } else { 1 };
-        fstatfs(&self.file)
-            .is_ok_and(|it| it.blocks_available() > it.blocks() / RESERVE_DIVISOR * shares)
+    /// Whether more than this fraction of the file system is free, as `df` counts it.
+    fn has_free(&self, divisor: u64) -> bool {
+        fstatfs(&self.file).is_ok_and(|it| {
+            let (used, free) = (it.blocks() - it.blocks_free(), it.blocks_available());
+            free > (used + free) / divisor
+        })
     }
 
     /// Returns false if the kernel's cache lacks some of the bytes. The kernel then fetches those.
@@ -147,24 +169,36 @@ impl SpillFile {
 
 impl Device for SpillFile {
     fn is_ready(&self, urgency: Urgency) -> Result<(), DiskError> {
+        if urgency == Urgency::Optional {
+            let is_short = !self.has_free(OPTIONAL_DIVISOR);
+            self.is_space_short.store(is_short, Relaxed);
+            if is_short {
+                return Err(DiskError::Failed);
+            }
+        }
         self.queue.is_ready(urgency)
     }
 
-    fn write(&self, first: u32, bytes: Bytes, urgency: Urgency) -> Result<WriteKey, DiskError> {
+    fn write(&self, first: u32, bytes: Bytes) -> Result<WriteKey, DiskError> {
         let end = offset(first) + bytes.len() as u64;
-        if end > self.length.load(Relaxed) && !self.may_grow(urgency) {
+        let may_grow = end > self.length.load(Relaxed) || self.has_holes.load(Relaxed);
+        if may_grow && !self.has_free(RESERVE_DIVISOR) {
             return Err(DiskError::Failed);
         }
         if self.length.fetch_max(end, Relaxed) == 0 {
             tracing::info!("the state has outgrown the memory, so some now goes to --data-dir");
         }
         let key = rand::random();
-        self.queue.push(key, first, bytes);
+        self.queue.push(key, first..first + bytes.len().div_ceil(BLOCK_BYTES) as u32, bytes);
         Ok(key)
     }
 
-    fn forget(&self, key: &WriteKey) {
+    fn forget(&self, key: &WriteKey, blocks: Range<u32>) {
         self.queue.remove(key);
+        if self.is_space_short.load(Relaxed) {
+            self.has_holes.store(true, Relaxed);
+            self.queue.push(rand::random(), blocks, Bytes::new());
+        }
     }
 
     fn prefetch(&self, blocks: Range<u32>) {
@@ -180,7 +214,7 @@ impl Device for SpillFile {
         bytes: &mut [u8],
         patience: Option<&mut Duration>,
     ) -> Result<(), DiskError> {
-        if let Some((start, unwritten)) = self.queue.get(key) {
+        if let Some((Range { start, .. }, unwritten)) = self.queue.get(key) {
             bytes.copy_from_slice(&unwritten[offset(first - start) as usize..][..bytes.len()]);
             return Ok(());
         }
@@ -221,7 +255,7 @@ mod tests {
     }
 
     fn write(file: &SpillFile, first: u32, bytes: &[u8]) -> WriteKey {
-        let key = file.write(first, Bytes::copy_from_slice(bytes), Urgency::Usual).unwrap();
+        let key = file.write(first, Bytes::copy_from_slice(bytes)).unwrap();
         while file.queue.get(&key).is_some() {
             std::thread::sleep(POLL_GAP);
         }

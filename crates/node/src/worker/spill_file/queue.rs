@@ -4,6 +4,7 @@
 //! readers find it, and is tried again. Nothing more is taken meanwhile.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -27,8 +28,8 @@ pub(super) struct WriteQueue {
 struct State {
     /// Some have been removed since.
     order: VecDeque<WriteKey>,
-    /// Each with its first block.
-    writes: HashMap<WriteKey, (u32, Bytes)>,
+    /// One without bytes frees the space of its blocks.
+    writes: HashMap<WriteKey, (Range<u32>, Bytes)>,
     bytes: usize,
     is_failing: bool,
 }
@@ -41,7 +42,7 @@ impl State {
 
 impl WriteQueue {
     pub(super) fn start(
-        mut write: impl FnMut(&WriteKey, u32, &[u8]) -> io::Result<()> + Send + 'static,
+        mut write: impl FnMut(&WriteKey, Range<u32>, &[u8]) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let queue = Arc::<Self>::default();
         let served = Arc::clone(&queue);
@@ -68,16 +69,16 @@ impl WriteQueue {
         }
     }
 
-    pub(super) fn push(&self, key: WriteKey, first: u32, bytes: Bytes) {
+    pub(super) fn push(&self, key: WriteKey, blocks: Range<u32>, bytes: Bytes) {
         let mut state = self.state.lock();
         state.bytes += bytes.len();
-        state.writes.insert(key, (first, bytes));
+        state.writes.insert(key, (blocks, bytes));
         state.order.push_back(key);
         self.added.notify_one();
     }
 
-    /// The first block and the bytes of a write that the file may lack.
-    pub(super) fn get(&self, key: &WriteKey) -> Option<(u32, Bytes)> {
+    /// The blocks and the bytes of a write that the file may lack.
+    pub(super) fn get(&self, key: &WriteKey) -> Option<(Range<u32>, Bytes)> {
         self.state.lock().writes.get(key).cloned()
     }
 
@@ -85,13 +86,13 @@ impl WriteQueue {
         self.state.lock().remove(key);
     }
 
-    fn write_next(&self, write: impl FnOnce(&WriteKey, u32, &[u8]) -> io::Result<()>) {
+    fn write_next(&self, write: impl FnOnce(&WriteKey, Range<u32>, &[u8]) -> io::Result<()>) {
         let mut state = self.state.lock();
         self.added.wait_while(&mut state, |it| it.order.is_empty());
         let key = state.order[0];
         let next = state.writes.get(&key).cloned();
         let written = MutexGuard::unlocked(&mut state, || {
-            next.map_or(Ok(()), |(first, bytes)| write(&key, first, &bytes))
+            next.map_or(Ok(()), |(blocks, bytes)| write(&key, blocks, &bytes))
         });
         let was_failing = std::mem::replace(&mut state.is_failing, written.is_err());
         if written.is_ok() {
@@ -113,11 +114,11 @@ impl WriteQueue {
 fn a_write_that_hangs_or_fails_stays_readable_and_holds_back_the_next() {
     let (end, ends) = std::sync::mpsc::channel();
     let queue = WriteQueue::start(move |_, _, _| ends.recv().unwrap()).unwrap();
-    queue.push([1; 16], 5, vec![7; MAX_BYTES + 1].into());
+    queue.push([1; 16], 5..9, vec![7; MAX_BYTES + 1].into());
     assert_eq!(queue.is_ready(Urgency::Usual), Err(DiskError::Busy));
     end.send(Err(io::ErrorKind::StorageFull.into())).unwrap();
     assert_eq!(queue.is_ready(Urgency::Waits), Err(DiskError::Failed));
-    assert_eq!(queue.get(&[1; 16]).map(|(first, bytes)| (first, bytes[0])), Some((5, 7)));
+    assert_eq!(queue.get(&[1; 16]).map(|(blocks, bytes)| (blocks, bytes[0])), Some((5..9, 7)));
     end.send(Ok(())).unwrap();
     while queue.is_ready(Urgency::Usual).is_err() {
         thread::sleep(RETRY_PAUSE / 100);

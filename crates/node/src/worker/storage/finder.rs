@@ -1,21 +1,29 @@
 //! Finds cold replies and large values in the store, for the partitions that this worker owns in one home view.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use epochwright_cluster::ViewNumber;
 use epochwright_cluster::worker::Event;
-use epochwright_engine::{Found, ReplyLookup};
+use epochwright_engine::{Absent, DiskError, Found, ReplyLookup};
 use epochwright_snapshot::Reader;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::Fetch;
+use super::lookup_queue::LookupQueue;
 use super::retry::Retry;
 use crate::tuning::TUNING;
 use crate::worker::inbox::Inbox;
 use crate::worker::metrics::Metrics;
+
+/// A value that the local disk has not given after this long is taken from the store.
+const DISK_PATIENCE: Duration = Duration::from_millis(30);
+const DISK_POLL_GAP: Duration = Duration::from_millis(1);
 
 pub(super) struct Finder {
     pub(super) view: ViewNumber,
@@ -44,8 +52,18 @@ impl Finder {
         reader: &Reader,
         mut asked: mpsc::UnboundedReceiver<ReplyLookup>,
     ) {
-        let batches =
-            stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(TUNING.store.lookup_batch);
+        let mut queue = LookupQueue::default();
+        let batches = stream::poll_fn(|cx| {
+            loop {
+                match asked.poll_recv(cx) {
+                    Poll::Ready(Some(lookup)) => queue.push(lookup),
+                    _ if !queue.is_empty() => {
+                        return Poll::Ready(Some(queue.take(TUNING.store.lookup_batch)));
+                    }
+                    other => return other.map(|_| None),
+                }
+            }
+        });
         let logged = Mutex::new(BTreeSet::new());
         let seek = async |batch: Vec<ReplyLookup>| {
             let mut parts = vec![batch];
@@ -76,6 +94,10 @@ impl Finder {
 
     async fn fetch(&self, readers: [&Reader; 2], mut asked: mpsc::UnboundedReceiver<Fetch>) {
         let fetch = async |Fetch { wanted, with_neighbours, is_essential }| {
+            if let Some(found) = read_from_disk(&wanted).await {
+                let (view, found) = (self.view, Ok(vec![found]));
+                return self.inbox.tell(Event::Fetched { view, key: wanted.key, found }).await;
+            }
             let reader = readers[usize::from(is_essential)];
             let began = Instant::now();
             let found =
@@ -87,4 +109,17 @@ impl Finder {
         };
         stream::poll_fn(|cx| asked.poll_recv(cx)).for_each_concurrent(None, &fetch).await;
     }
+}
+
+/// No thread waits for the disk, since saves and loads need those too.
+async fn read_from_disk(wanted: &Absent) -> Option<Found> {
+    let began = Instant::now();
+    while began.elapsed() < DISK_PATIENCE && wanted.prefetch() {
+        let wanted = wanted.clone();
+        match spawn_blocking(move || wanted.read_from_disk()).await.ok()? {
+            Err(DiskError::Busy) => sleep(DISK_POLL_GAP).await,
+            read => return read.ok(),
+        }
+    }
+    None
 }

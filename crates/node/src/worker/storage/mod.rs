@@ -3,6 +3,7 @@
 
 mod backlog;
 mod finder;
+mod lookup_queue;
 mod losses;
 mod pacer;
 mod probes;

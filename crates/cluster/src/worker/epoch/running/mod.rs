@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochwright_assembly::Receipt;
-use epochwright_engine::{Epoch, SavingAgain};
+use epochwright_engine::{Crowded, Epoch, SavingAgain};
 
 use super::admission::{Admission, LogSpace};
 use super::carryover::{Carryover, Steps};
@@ -42,6 +42,7 @@ pub(crate) struct Parts<'a> {
     pub(crate) store: &'a mut StoreWatch,
     pub(crate) planned_view: Option<&'a mut PlannedView>,
     pub(crate) pressure: Pressure,
+    pub(crate) crowded: Option<Crowded>,
     pub(crate) oldest_load: Option<Epoch>,
 }
 

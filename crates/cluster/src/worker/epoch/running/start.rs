@@ -11,6 +11,7 @@ use epochwright_engine::EpochInput;
 
 use super::{Parts, Running};
 use crate::worker::epoch::admission::{Admission, LogSpace};
+use crate::worker::epoch::fetches::Fetches;
 use crate::worker::epoch::status::EpochStatus;
 use crate::worker::{Context, Wake};
 
@@ -78,6 +79,7 @@ impl Running {
                 .then(|| self.last_start + NEWS_DELAY),
             (self.membership.input_reader.holds_an_end_back() && self.unconfirmed.is_empty())
                 .then(|| self.last_start + NEWS_DELAY),
+            cx.engine.has_parked_calls().then(|| self.last_start + NEWS_DELAY),
             self.schedule.due(settings).filter(|_| first),
             self.timers.due.filter(|_| {
                 parts.has_log_space() && self.admission.takes_input(cx, self.is_draining(cx, parts))
@@ -177,6 +179,9 @@ impl Running {
             is_full: self.admission.anyone_full,
             huge_write_bytes: Some(Admission::huge_write_bytes(cx)),
             log_room: parts.carryover.log_room,
+            parks_at: Some(now),
+            drops_values_soon: Fetches::are_dropped_soon(cx, parts.pressure),
+            crowded: parts.crowded,
             is_early: !parts.steps.fetches.count_wait(now),
             ..EpochInput::default()
         };
