@@ -543,3 +543,11 @@ Means over the load, for all of a machine's processes.
 | worker-9 | worker | 1.1 | 0.3 | 0.0% | 4.8 | 20266 | 5.0 |
 | worker-10 | worker | 1.6 | 2.5 | 0.0% | 4.5 | 19315 | 6.4 |
 | worker-11 | worker | 1.6 | 2.8 | 0.0% | 4.7 | 19749 | 16.1 |
+
+## With the changes for episodes and for a million calls
+
+The questions for the same 26 machines. Loopback has neither their noise nor their cost of a message.
+
+1. What is the sale's p99 with [those](tail-episodes.md) [changes](million.md) together, and what causes each episode of its slowest 1%?
+2. What binds at 1,000,000 calls a second now?
+3. How long do commits pause for a silent owner, and for a silent zone?
