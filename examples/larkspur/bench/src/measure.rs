@@ -5,9 +5,10 @@
 
 use hdrhistogram::Histogram;
 
-use crate::call::Answer;
-use crate::history::{Heading, Micros, Purpose, Record, Reply};
+use crate::call::{Answer, Call};
+use crate::history::{Heading, Micros, Purpose, Record, Reply, RequestKind};
 use crate::report::{Commits, Interval, Lag, Outcomes, Report};
+use crate::workload::Workload;
 
 const SECOND: Micros = 1_000_000;
 
@@ -17,9 +18,8 @@ pub(crate) struct Measures {
     start: Micros,
     committed: Class,
     aborted: Class,
-    reads: Class,
-    /// The reads of each second. Only their latencies and refusals are kept.
-    read_seconds: Vec<Slice>,
+    reads: Aside,
+    profiles: Aside,
     lag: Histogram<u64>,
     seconds: Slices,
     timeline: Option<Slices>,
@@ -33,6 +33,13 @@ struct Class {
     latency: Histogram<u64>,
     /// Replies that arrived in each millisecond.
     arrivals: Vec<u32>,
+}
+
+/// Requests that count in no other figure.
+struct Aside {
+    answered: Class,
+    /// Only their latencies and refusals are kept.
+    seconds: Vec<Slice>,
 }
 
 struct Slices {
@@ -55,14 +62,15 @@ impl Measures {
         let heading =
             headings.iter().min_by_key(|heading| start(heading)).expect("a run has parts");
         let class = || Class { latency: histogram(3), arrivals: Vec::new() };
+        let aside = || Aside { answered: class(), seconds: Vec::new() };
         let slices = |length| Slices { length, slices: Vec::new() };
         Self {
             heading: heading.clone(),
             start: start(heading),
             committed: class(),
             aborted: class(),
-            reads: class(),
-            read_seconds: Vec::new(),
+            reads: aside(),
+            profiles: aside(),
             lag: histogram(2),
             seconds: slices(SECOND),
             timeline: timeline.map(slices),
@@ -72,9 +80,13 @@ impl Measures {
 
     pub(crate) fn add(&mut self, record: &Record) {
         if record.purpose == Purpose::Read {
-            return self.add_read(record);
+            return self.reads.add(record, self.start);
         } else if !matches!(record.purpose, Purpose::Load | Purpose::Deferred) {
             return;
+        } else if self.heading.workload == Workload::Sale
+            && let RequestKind::Call(Call::GetProfile { .. } | Call::SetProfile { .. }) = record.ask
+        {
+            return self.profiles.add(record, self.start);
         }
         let (sent, latency) = (record.sent - self.start, record.lag + record.wait);
         let committed = match &record.reply {
@@ -109,17 +121,6 @@ impl Measures {
         }
     }
 
-    fn add_read(&mut self, record: &Record) {
-        let (sent, latency) = (record.sent - self.start, record.lag + record.wait);
-        let second = slot(&mut self.read_seconds, (sent - record.lag) / SECOND, Slice::new);
-        second.refused += u64::from(record.attempts.refused > 0 || record.attempts.lost > 0);
-        if matches!(record.reply, Reply::Final { .. }) {
-            second.committed += latency;
-            self.reads.latency += latency;
-            *slot(&mut self.reads.arrivals, (sent + record.wait) / 1000, || 0) += 1;
-        }
-    }
-
     pub(crate) fn report(self) -> Report {
         let seconds = &self.seconds.slices;
         let total = |count: fn(&Slice) -> u64| seconds.iter().map(count).sum::<u64>();
@@ -127,6 +128,10 @@ impl Measures {
         let shares = shares.map(|second| second.committed.len() as f64 / second.offered as f64);
         let offered = total(|second| second.offered);
         let duration_s = self.heading.load_duration as f64 / SECOND as f64;
+        let aside = |Aside { answered, seconds }: &Aside| {
+            let latencies = seconds.iter().map(|it| &it.committed);
+            (!seconds.is_empty()).then(|| self.outcomes(answered, latencies))
+        };
         Report {
             timeline: self.timeline.as_ref().map(|timeline| self.intervals(timeline)),
             breakdown: None,
@@ -138,10 +143,10 @@ impl Measures {
             lost: total(|second| second.lost),
             committed: self.outcomes(&self.committed, seconds.iter().map(|it| &it.committed)),
             aborted: self.outcomes(&self.aborted, seconds.iter().map(|it| &it.aborted)),
-            reads: (!self.read_seconds.is_empty()).then(|| {
-                self.outcomes(&self.reads, self.read_seconds.iter().map(|it| &it.committed))
-            }),
-            reads_retried: self.read_seconds.iter().map(|second| second.refused).sum(),
+            reads: aside(&self.reads),
+            reads_retried: self.reads.retried(),
+            profiles: aside(&self.profiles),
+            profiles_retried: self.profiles.retried(),
             worst_second_commit_share: (shares.reduce(f64::min).unwrap_or(0.0) * 1e3).floor() / 1e3,
             lag: Lag { p99_ms: millis(&self.lag, 0.99), max_ms: millis(&self.lag, 1.0) },
             check: None,
@@ -195,6 +200,23 @@ impl Measures {
             max_ms: millis(&slice.committed, 1.0),
         };
         timeline.slices.iter().enumerate().map(interval).collect()
+    }
+}
+
+impl Aside {
+    fn add(&mut self, record: &Record, start: Micros) {
+        let (sent, latency) = (record.sent - start, record.lag + record.wait);
+        let second = slot(&mut self.seconds, (sent - record.lag) / SECOND, Slice::new);
+        second.refused += u64::from(record.attempts.refused > 0 || record.attempts.lost > 0);
+        if matches!(record.reply, Reply::Final { .. }) {
+            second.committed += latency;
+            self.answered.latency += latency;
+            *slot(&mut self.answered.arrivals, (sent + record.wait) / 1000, || 0) += 1;
+        }
+    }
+
+    fn retried(&self) -> u64 {
+        self.seconds.iter().map(|second| second.refused).sum()
     }
 }
 

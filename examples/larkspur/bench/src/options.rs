@@ -115,6 +115,10 @@ pub struct Scale {
     /// sale: seats in each show
     #[arg(long, default_value = "1.4M", value_parser = count::<u32>)]
     pub seats: u32,
+    /// sale: this share of the calls, such as 0.01, read or rewrite a profile. They get figures of
+    /// their own
+    #[arg(long, default_value = "0", value_name = "SHARE")]
+    pub profile_share: f64,
     /// best-available: sections on sale at a time
     #[arg(long, default_value = "50", value_parser = count::<u32>)]
     pub sections: u32,
@@ -182,6 +186,10 @@ impl Options {
         );
         ensure!(seats >= 100, "--seats must be at least 100");
         ensure!(zipf >= 0.0, "--zipf must not be negative");
+        ensure!(
+            (0.0..=1.0).contains(&self.scale.profile_share),
+            "--profile-share must be between 0 and 1"
+        );
         ensure!(profile_bytes <= 256 * 1024, "--profile-bytes must be at most 262144");
         ensure!(
             self.timeline.is_none_or(|interval| interval.as_millis() >= 10),

@@ -40,6 +40,10 @@ pub struct Report {
     pub reads: Option<Outcomes>,
     /// The reads that were sent more than once.
     pub reads_retried: u64,
+    /// The same for the calls of `--profile-share`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub profiles: Option<Outcomes>,
+    pub profiles_retried: u64,
     pub worst_second_commit_share: f64,
     pub lag: Lag,
     /// `None` for one part of several, which cannot be checked alone.
@@ -166,7 +170,9 @@ impl fmt::Display for Report {
             "                calls   a second       p50       p99     p99.9  worst second  longest gap"
         )?;
         let calls = [("committed", &self.committed), ("aborted", &self.aborted)];
-        for (name, outcomes) in calls.into_iter().chain(self.reads.iter().map(|it| ("reads", it))) {
+        let others = [("reads", &self.reads), ("profiles", &self.profiles)];
+        let others = others.into_iter().filter_map(|(name, it)| Some((name, it.as_ref()?)));
+        for (name, outcomes) in calls.into_iter().chain(others) {
             let Outcomes { count, per_second, p50_ms, p99_ms, p999_ms, .. } = outcomes;
             let (worst, gap) = (outcomes.worst_second_p99_ms, outcomes.longest_gap_ms);
             write!(f, "{name:<9} {count:>11} {per_second:>10} {p50_ms:>6.1} ms {p99_ms:>6.1} ms")?;
@@ -180,6 +186,9 @@ impl fmt::Display for Report {
         writeln!(f, "{refused} calls were refused, and {lost} lost a connection or timed out.")?;
         if self.reads_retried > 0 {
             writeln!(f, "{} reads were sent again.", self.reads_retried)?;
+        }
+        if self.profiles_retried > 0 {
+            writeln!(f, "{} calls to profiles were sent again.", self.profiles_retried)?;
         }
         writeln!(f, "Calls were sent up to {:.1} ms late (p99 {:.1} ms).", lag.max_ms, lag.p99_ms)?;
         if let Some(holds) = self.check.as_ref().and_then(|verdict| verdict.holds.as_ref()) {

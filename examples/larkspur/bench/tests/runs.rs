@@ -204,6 +204,30 @@ fn deferred_refusals_are_checked_but_not_timed() {
 }
 
 #[test]
+fn each_call_of_a_batch_that_gets_one_503_counts_as_refused() {
+    for code in ["overloaded", "unavailable"] {
+        let stand_in = StandIn::start(None);
+        stand_in.cluster.lock().refuse_batches = Some((code, 30));
+        let report = finish(Workload::AllBuy, &options(&stand_in));
+        let refused = stand_in.cluster.lock().refused_whole.len() as u64;
+        assert!(report.passed() && refused > 0, "{report}");
+        assert_eq!((report.refused, report.lost, report.committed.count), (refused, 0, 2_000));
+    }
+}
+
+#[test]
+fn a_sales_calls_to_profiles_are_timed_apart() {
+    let stand_in = StandIn::start(None);
+    let mut options = Options { seed: Some(1), ..options(&stand_in) };
+    (options.scale.fans, options.scale.profile_bytes) = (Some(300), 100);
+    options.scale.profile_share = 0.5;
+    let report = finish(Workload::Sale, &options);
+    let profiles = report.profiles.as_ref().unwrap().count;
+    assert!(report.passed() && (900..1_100).contains(&profiles), "{report}");
+    assert_eq!(report.committed.count + report.aborted.count + profiles, 2_000);
+}
+
+#[test]
 fn parts_are_checked_together_from_their_files() {
     let stand_in = StandIn::start(None);
     let folder = tempfile::tempdir().unwrap();

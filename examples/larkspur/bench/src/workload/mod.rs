@@ -104,7 +104,7 @@ impl Script {
         let (calls, rate) = (schedule.calls(), schedule.peak_rate());
         let fans = scale.fans.unwrap_or(FANS);
         let traffic: Box<dyn Traffic> = match workload {
-            Workload::Sale => Box::new(sale::Sale::new(fans, scale.seats)),
+            Workload::Sale => Box::new(sale::Sale::new(fans, scale)),
             Workload::AllBuy => Box::new(plain::AllBuy { fans }),
             Workload::Floor => Box::new(plain::Floor { fans, capacity: calls as u32 }),
             Workload::BestAvailable => {

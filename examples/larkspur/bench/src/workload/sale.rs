@@ -10,7 +10,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::{AMPLE_FUNDS, Duplicate, TOP_PRICE, Traffic};
-use crate::call::Call;
+use crate::call::{Call, Profile};
+use crate::options::Scale;
 
 /// A round is 25 calls. Its 15 hot ones move the window by 6 seats, and the rest take 10 seats.
 const ROUND_CALLS: u64 = 25;
@@ -23,13 +24,15 @@ pub(super) struct Sale {
     /// The seats of each show that the window passes over, and the others.
     hot_seats: u64,
     quiet_seats: u64,
+    scale: Scale,
 }
 
 impl Sale {
-    pub(super) fn new(fans: u32, seats: u32) -> Self {
-        let seats = u64::from(seats);
+    pub(super) fn new(fans: u32, scale: &Scale) -> Self {
+        let seats = u64::from(scale.seats);
         let hot_seats = seats * ROUND_HOT_SEATS / (ROUND_HOT_SEATS + ROUND_QUIET_SEATS);
-        Self { fans, window: seats * 3 / 100, hot_seats, quiet_seats: seats - hot_seats }
+        let (window, quiet_seats) = (seats * 3 / 100, seats - hot_seats);
+        Self { fans, window, hot_seats, quiet_seats, scale: scale.clone() }
     }
 }
 
@@ -51,7 +54,17 @@ impl Traffic for Sale {
             }
         };
         let seat = show * (self.hot_seats + self.quiet_seats) + place;
-        Call::Purchase { seat: seat as u32, fan: rng.random_range(0..self.fans) }
+        let fan = rng.random_range(0..self.fans);
+        // These are drawn last, so that the purchases that remain are the same for any share.
+        let Scale { profile_share, profile_bytes, profile_copies, .. } = self.scale;
+        if !rng.random_bool(profile_share) {
+            Call::Purchase { seat: seat as u32, fan }
+        } else if rng.random() {
+            Call::GetProfile { wallet: fan }
+        } else {
+            let profile = Profile::new(rng.random(), profile_bytes, profile_copies);
+            Call::SetProfile { wallet: fan, profile }
+        }
     }
 
     fn duplicate(&self, rng: &mut SmallRng) -> Option<Duplicate> {
@@ -75,10 +88,11 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::options::Options;
 
     #[test]
     fn most_calls_can_commit_in_every_stretch_of_several_shows() {
-        let sale = Sale::new(10_000, 140_000);
+        let sale = Sale::new(10_000, &Scale { seats: 140_000, ..Options::new(Vec::new()).scale });
         let mut rng = SmallRng::seed_from_u64(1);
         let mut sold = HashSet::new();
         for stretch in 0..100 {

@@ -50,6 +50,10 @@ pub(crate) struct Cluster {
     position: i64,
     /// Answer `retry` to every nth call, half of the time after running it.
     pub refuse_every: Option<u64>,
+    /// Answer this many batches of purchases with one 503 of this code.
+    pub refuse_batches: Option<(&'static str, usize)>,
+    /// The IDs in those batches.
+    pub refused_whole: BTreeSet<String>,
     attempts: u64,
     /// Every function that committed and every code that was given.
     pub seen: BTreeSet<String>,
@@ -104,14 +108,22 @@ impl StandIn {
     }
 }
 
-async fn batch(State(cluster): State<Shared>, lines: String) -> String {
+async fn batch(State(cluster): State<Shared>, lines: String) -> (StatusCode, String) {
     let mut cluster = cluster.lock();
+    if let Some((code, left @ 1..)) = cluster.refuse_batches
+        && lines.contains("purchase")
+    {
+        cluster.refuse_batches = Some((code, left - 1));
+        let id = |line| text(&serde_json::from_str::<Value>(line).unwrap()["id"]).to_owned();
+        cluster.refused_whole.extend(lines.lines().map(id));
+        return with_status(&refusal(&Value::Null, "retry", code));
+    }
     let replies = lines.lines().map(|line| cluster.attempt(serde_json::from_str(line).unwrap()));
     let mut replies: Vec<_> = replies.map(|reply| format!("{reply}\n")).collect();
     if cluster.position > 1_000 && cluster.larkspur.strikes(Bug::DropsLine) {
         replies.pop();
     }
-    replies.into_iter().rev().collect()
+    (StatusCode::OK, replies.into_iter().rev().collect())
 }
 
 async fn single(
