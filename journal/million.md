@@ -86,7 +86,7 @@ Two things were plain waste. The worker searched for every partition that it sto
 
 ## What each change gains
 
-That machine ran release builds of f7712f0e and of all four changes, in three turns. `peak/compare.sh PROGRAM` has the loads, and each row measures what only its own change touches. Every check passed.
+That machine ran release builds of f7712f0e and of all four changes, in three turns. Commit ce73e74d has the loads in `peak/compare.sh`, and each row measures what only its own change touches. Every check passed.
 
 | change | load | figure | before | after |
 |---|---|---|--:|--:|

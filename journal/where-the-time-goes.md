@@ -551,3 +551,4 @@ The questions for the same 26 machines. Loopback has neither their noise nor the
 1. What is the sale's p99 with [those](tail-episodes.md) [changes](million.md) together, and what causes each episode of its slowest 1%?
 2. What binds at 1,000,000 calls a second now?
 3. How long do commits pause for a silent owner, and for a silent zone?
+4. What does each of the next changes gain by itself, in turns with the commit before them?

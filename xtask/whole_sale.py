@@ -2,6 +2,7 @@
 """The parts of the whole sale in journal/whole-sale.md that many-machines.sh and `bench` lack.
 
 record   runs on every machine, and prints its own and its nodes' figures as lines of JSON
+aim      says which machines own partitions just now, and which leads the log
 slow     makes the given processes lose two thirds of their time
 report   makes a table of the minutes, and one of the slow spells
 """
@@ -16,7 +17,7 @@ import statistics
 import time
 import urllib.request
 from collections import defaultdict
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -52,12 +53,24 @@ def node(port: int) -> Figures:
 
 
 def record(args: argparse.Namespace) -> None:
-    while True:
+    for turn in count():
         time.sleep(RECORD_SECONDS - time.time() % RECORD_SECONDS)
         now = round(time.time())
-        sources = {args.name: machine()} | {f"{args.name}:{it}": node(it) for it in args.ports}
+        sources = {args.name: machine()}
+        # Asking all nodes at once, on every machine, would itself make a slow moment.
+        if args.ports:
+            port = args.ports[turn % len(args.ports)]
+            sources[f"{args.name}:{port}"] = node(port)
         for source, figures in sources.items():
             print(json.dumps([now, source, figures]), flush=True)
+
+
+def aim(args: argparse.Namespace) -> None:
+    with urllib.request.urlopen(f"{args.gateway}/v1/status", timeout=2) as page:
+        status = json.load(page)
+    owners = {it["machine"]: it.get("zone") for it in status["members"] if it["partitions"]}
+    leaders = [it["address"] for it in status["log_replicas"] if it["state"] == "leader"]
+    print(json.dumps({"owners": owners, "leaders": leaders}))
 
 
 def slow(args: argparse.Namespace) -> None:
@@ -98,6 +111,7 @@ def longest_gap_ms(intervals: list[Figures]) -> float:
 
 def minutes(run: dict[str, Any], series: Series) -> None:
     rows = []
+    profiles = run.get("profiles", {}).get("minute_p99_ms", [])
     for minute, p99 in enumerate(run["committed"]["minute_p99_ms"]):
         intervals = [it for it in run["timeline"] if it["at_s"] // 60 == minute]
         start = run["started_at_unix_ms"] / 1000 + 60 * minute
@@ -107,6 +121,7 @@ def minutes(run: dict[str, Any], series: Series) -> None:
                 minute + 1,
                 statistics.median(it["p50_ms"] for it in intervals),
                 p99,
+                profiles[minute] if minute < len(profiles) else "",
                 longest_gap_ms(intervals),
                 sum(it["refused"] for it in intervals),
                 max(growth(series, "view", *span), default=0),
@@ -115,7 +130,7 @@ def minutes(run: dict[str, Any], series: Series) -> None:
             ]
         )
     table(
-        "minute | typical p50 | p99 | longest gap | refused | new views "
+        "minute | typical p50 | p99 | p99 of profiles | longest gap | refused | new views "
         "| most cores taken from a machine | largest worker, MiB",
         rows,
     )
@@ -167,6 +182,9 @@ def main() -> None:
     command.set_defaults(action=record)
     command.add_argument("name", help="this machine's name")
     command.add_argument("ports", type=int, nargs="*", help="where its nodes serve metrics")
+    command = commands.add_parser("aim")
+    command.set_defaults(action=aim)
+    command.add_argument("gateway", help="its URL")
     command = commands.add_parser("slow")
     command.set_defaults(action=slow)
     command.add_argument("seconds", type=float)

@@ -38,4 +38,6 @@ fn one_command_shows_where_the_time_goes_beside_the_limit() {
     assert!(tables.contains("The check passed."), "{tables}");
     assert!(tables.contains("### The slowest moments"), "{tables}");
     assert_eq!(run(format!("measure report {dir}/recording")), tables);
+    let epochs = run(format!("measure report {dir}/recording --epochs"));
+    assert!(epochs.lines().any(|it| it.starts_with("| 0.000 |") && it.contains("worker-")));
 }

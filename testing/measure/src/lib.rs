@@ -24,7 +24,12 @@ pub enum Command {
     /// Run `larkspur bench` and measure the limit, and print the tables in Markdown
     Run(run::Run),
     /// Print the tables again, from the file that `run --save` wrote
-    Report { file: PathBuf },
+    Report {
+        file: PathBuf,
+        /// List every epoch instead
+        #[arg(long)]
+        epochs: bool,
+    },
     /// Play this machine's part in the limit, and report its counters. Nothing is authenticated
     Node {
         #[arg(long, value_name = "HOST:PORT")]
@@ -40,7 +45,8 @@ impl Command {
     pub fn run(self) -> anyhow::Result<String> {
         match self {
             Self::Run(run) => report::tables(&run.record()?),
-            Self::Report { file } => report::tables(&Recording::read(&file)?),
+            Self::Report { file, epochs: false } => report::tables(&Recording::read(&file)?),
+            Self::Report { file, epochs: true } => report::epochs(&Recording::read(&file)?),
             Self::Node { listen, dir } => {
                 let listener = std::net::TcpListener::bind(&listen)
                     .with_context(|| format!("cannot listen on {listen}"))?;

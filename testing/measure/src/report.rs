@@ -26,6 +26,42 @@ pub(crate) fn tables(recording: &Recording) -> anyhow::Result<String> {
     Ok(text + &machines(recording))
 }
 
+/// Every epoch, for finding out what happened in one slow moment.
+pub(crate) fn epochs(recording: &Recording) -> anyhow::Result<String> {
+    let timeline =
+        Timeline::new(&recording.traces).context("the workers' traces share no whole epoch")?;
+    let row = |attempt: &Attempt| {
+        let began = attempt.began();
+        let step = |step: usize| {
+            let sent = |machine: &usize| {
+                max(attempt.machines[machine].iter().map(|part| part.steps[step].sent()))
+            };
+            let last = attempt.machines.keys().max_by(|a, b| sent(a).total_cmp(&sent(b)))?;
+            let delivered = attempt.marks(|part| part.steps[step].delivered).last;
+            let [sent, delivered] = [sent(last), delivered].map(|it| number(it - began));
+            Some(format!("{} {sent} to {delivered}", timeline.machines[*last]))
+        };
+        let figures = [
+            attempt.applied() - began,
+            attempt.marks(|part| part.confirmed).half - attempt.applied(),
+            max(attempt.machines.keys().map(|&it| stolen(&timeline, recording, it, attempt))),
+        ];
+        format!(
+            "{:.3} | {} | {} | {} | {} | {}",
+            (began - timeline.attempts[0].began()) / 1e3,
+            attempt.view,
+            attempt.epoch,
+            attempt.parts().map(|it| it.runs).sum::<u64>(),
+            numbers(figures),
+            Vec::from_iter((0..attempt.steps).filter_map(step)).join("; "),
+        )
+    };
+    let note = "For each step, who sent last and when, and when the last had it delivered.";
+    let head =
+        "second | view | epoch | runs | length, ms | wait for its cut | most cores stolen | steps";
+    Ok(table("Epochs", note, head, timeline.attempts.iter().map(row)))
+}
+
 /// `head` and each of the rows have their cells divided by ` | `.
 fn table(title: &str, note: &str, head: &str, rows: impl IntoIterator<Item = String>) -> String {
     let rule = "--:|".repeat(head.matches('|').count());
@@ -64,11 +100,12 @@ fn beside_the_limit(bench: &Value, recording: &Recording) -> String {
     );
     rows.push(format!("**times the lowest limit** | {}", numbers(times)));
     let note = format!(
-        "{} at {} calls a second for {} s. {} calls were refused at first, and the longest time without a commit was {} ms. {}",
+        "{} at {} calls a second for {} s. {} calls were refused at first, {} lost a connection, and the longest time without a commit was {} ms. {}",
         bench["workload"],
         bench["rate"],
         number(float(&bench["duration_s"])),
         bench["refused"],
+        bench["lost"],
         bench["committed"]["longest_gap_ms"],
         if bench["check"]["passed"] == true {
             "The check passed."

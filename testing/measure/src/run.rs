@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -42,7 +43,7 @@ pub struct Run {
     /// The number of workers on each machine
     #[arg(long, default_value_t = 8)]
     workers_each: u16,
-    /// Calls a second, for the benchmark and for the limit
+    /// Calls a second, for the limit, and for the benchmark unless it has `--waves`
     #[arg(long, default_value_t = 250_000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// How long the benchmark's load lasts
@@ -51,15 +52,23 @@ pub struct Run {
     /// How long each measurement of the limit lasts, and the rest between the set-up and the load
     #[arg(long, default_value = "5s")]
     limit_for: humantime::Duration,
+    /// Trace only this part of the load, such as 140s-170s. A minute's trace takes about 80 MB
+    #[arg(long, value_name = "FROM-TO", value_parser = part_of_load)]
+    trace: Option<Range<Duration>>,
     /// Leave the workers untraced, as a build from before the trace needs
-    #[arg(long)]
+    #[arg(long, conflicts_with = "trace")]
     no_trace: bool,
-    /// Keep the recording in this file, for `report`
+    /// Keep the recording in this file, for `report`, and the benchmark's own report in FILE.json
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     /// Such as `larkspur bench sale --dir DIR`, without a rate or a duration
     #[arg(last = true, required = true, value_name = "BENCHMARK")]
     bench: Vec<String>,
+}
+
+fn part_of_load(text: &str) -> anyhow::Result<Range<Duration>> {
+    let (from, to) = text.split_once('-').context("write it like 140s-170s")?;
+    Ok(humantime::parse_duration(from)?..humantime::parse_duration(to)?)
 }
 
 /// Where to find each thing that is measured.
@@ -86,18 +95,24 @@ impl Run {
             addresses.traces.clear();
         }
         let limit = |route| limit::measure(route, self.rate.into(), *self.limit_for);
+        let client = http_client(TRACE_EVERY * 5);
+        // A set-up can take many minutes, so a wrong address must fail before it.
+        addresses.traces.iter().try_for_each(|url| take_trace(&client, url).map(drop))?;
         // Right after the set-up, the cluster is still storing it, which would make the limit too high.
         let before = limit(&addresses.route)?;
         let mut bench = self.set_up()?;
         thread::sleep(*self.limit_for);
-        let client = http_client(TRACE_EVERY * 5);
-        addresses.traces.iter().try_for_each(|url| take_trace(&client, url).map(drop))?;
 
-        drop(bench.0.stdin.take());
-        let mut recording = watch(&client, &addresses, Instant::now() + *self.duration)?;
+        let traced = self.trace.clone().unwrap_or(Duration::ZERO..*self.duration);
+        let start_load = || drop(bench.0.stdin.take());
+        let mut recording = watch(&client, &addresses, start_load, *self.duration, traced);
         recording.bench = std::io::read_to_string(bench.0.stdout.take().expect("it is piped"))?;
         let status = bench.0.wait()?;
         ensure!(!recording.bench.is_empty(), "the benchmark ended with {status}");
+        if let Some(file) = self.save.as_ref().map(|it| it.with_added_extension("json")) {
+            std::fs::write(&file, &recording.bench)
+                .with_context(|| format!("cannot write {}", file.display()))?;
+        }
 
         recording.limits.push(("before".into(), before));
         // A run with faults may have cost a machine, and its other figures are still of use.
@@ -156,8 +171,12 @@ impl Run {
     fn set_up(&self) -> anyhow::Result<Benchmark> {
         let mut command = Command::new(&self.bench[0]);
         command.args(&self.bench[1..]).arg("--start-on-input");
-        command.args([format!("--rate={}", self.rate), format!("--duration={}", self.duration)]);
-        if !self.bench.iter().any(|it| it.starts_with("--timeline")) {
+        command.arg(format!("--duration={}", self.duration));
+        let has = |flag| self.bench.iter().any(|it| it.starts_with(flag));
+        if !has("--waves") {
+            command.arg(format!("--rate={}", self.rate));
+        }
+        if !has("--timeline") {
             command.arg("--timeline=100ms");
         }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -177,43 +196,66 @@ fn take_trace(client: &Client, url: &str) -> anyhow::Result<Trace> {
     take().with_context(|| format!("cannot trace {url}; --no-trace does without"))
 }
 
-/// Gathers traces and counters until `end`. A worker that does not answer leaves a gap in its trace.
-fn watch(client: &Client, addresses: &Addresses, end: Instant) -> anyhow::Result<Recording> {
-    let follow = |url: &str, place: usize| {
+/// Starts the load, and gathers counters for its `length` and traces for the part of it that is `traced`.
+/// A machine that does not answer leaves a gap.
+fn watch(
+    client: &Client,
+    addresses: &Addresses,
+    start_load: impl FnOnce(),
+    length: Duration,
+    traced: Range<Duration>,
+) -> Recording {
+    let take = |url: &str| take_trace(client, url).inspect_err(|it| eprintln!("{it:#}")).ok();
+    // Clocks that no frame ties together are aligned by the starts of their traces.
+    let start_traces = || drop(each_at_once(&addresses.traces, |_, url| take(url)));
+    if traced.start.is_zero() {
+        start_traces();
+    }
+    start_load();
+    let start = Instant::now();
+    let follow = |place: usize, url: &String| {
         // The workers take turns, so that their traces make no burst on the network.
         let mut pause = TRACE_EVERY * place as u32 / addresses.traces.len() as u32;
         let mut whole = Trace::default();
-        while Instant::now() < end {
-            thread::sleep(pause.min(end.saturating_duration_since(Instant::now())));
+        while let Some(left) = traced.end.min(length).checked_sub(start.elapsed()) {
+            thread::sleep(pause.min(left));
             pause = TRACE_EVERY;
-            match take_trace(client, url) {
-                Ok(mut more) => {
-                    whole.records.append(&mut more.records);
-                    (whole.worker, whole.machine) = (more.worker, more.machine);
-                }
-                Err(error) => eprintln!("{error:#}"),
+            if let Some(mut more) = take(url) {
+                whole.records.append(&mut more.records);
+                (whole.worker, whole.machine) = (more.worker, more.machine);
             }
         }
         whole
     };
+    let count = |_, (name, role, node): &(String, &str, String)| {
+        let (mut counters, is_done) = (Vec::new(), || start.elapsed() >= length);
+        while !is_done() {
+            match limit::watch_counters(node, is_done) {
+                Ok(more) => counters.extend(more),
+                Err(_) => thread::sleep(TRACE_EVERY),
+            }
+        }
+        (name.clone(), Machine { role: (*role).into(), counters })
+    };
     thread::scope(|scope| {
-        let traces = addresses.traces.iter().enumerate();
-        let traces =
-            Vec::from_iter(traces.map(|(place, url)| scope.spawn(move || follow(url, place))));
-        let machines = Vec::from_iter(addresses.machines.iter().map(|(name, role, node)| {
-            scope.spawn(move || {
-                let counters = limit::watch_counters(node, || Instant::now() >= end)?;
-                anyhow::Ok((name.clone(), Machine { role: (*role).into(), counters }))
-            })
-        }));
-        let machines = machines.into_iter().map(|it| it.join().expect("a watcher does not panic"));
-        Ok(Recording {
-            machines: machines.collect::<Result<BTreeMap<_, _>, _>>()?,
-            traces: traces
-                .into_iter()
-                .map(|it| it.join().expect("a watcher does not panic"))
-                .collect(),
+        let machines = scope.spawn(|| each_at_once(&addresses.machines, count));
+        if !traced.start.is_zero() {
+            thread::sleep(traced.start.min(length));
+            start_traces();
+        }
+        Recording {
+            traces: each_at_once(&addresses.traces, follow),
+            machines: BTreeMap::from_iter(machines.join().expect("a watcher does not panic")),
             ..Recording::default()
-        })
+        }
+    })
+}
+
+/// Does the work for each item and its place, on a thread of its own.
+fn each_at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(usize, &T) -> R + Sync) -> Vec<R> {
+    thread::scope(|scope| {
+        let (items, work) = (items.iter().enumerate(), &work);
+        let threads = Vec::from_iter(items.map(|(place, it)| scope.spawn(move || work(place, it))));
+        threads.into_iter().map(|it| it.join().expect("a watcher does not panic")).collect()
     })
 }
