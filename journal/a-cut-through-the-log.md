@@ -55,7 +55,7 @@ A quiet cut still takes about 10 ms, twice the floor. In the model, its bytes ar
 
 | option | why not yet |
 |---|---|
-| Hubs send their parts to all three replicas, and the entry names them | It would take outputs off the leader, about 110 of its 193 MB/s at 1,000,000 calls a second. But each owner would send three times as much of them, and owners were as full as the leader. A follower that lacks a part needs another way to get it. |
+| Hubs send their parts to all three replicas, and the entry names them, [as built since](outputs-to-followers.md) | It would take outputs off the leader, about 110 of its 193 MB/s at 1,000,000 calls a second. But each owner would send three times as much of them, and owners were as full as the leader. A follower that lacks a part needs another way to get it. |
 | Followers tell gateways what they have synced | It saves one crossing, and is a rule of commitment of our own. |
 | Spokes get no cuts from the log while their hubs relay them | Slow readers save messages, but no bytes. With eleven owners' machines a cut has 3.7 kB, and its readers took 17 of the leader's 67 MB/s. The reader would have to tell the log how far its worker is. |
 | Readers get only the offsets of records that they have had as previews | It is about an eighth of the leader's bytes, by estimate. A lost preview would cost a round trip. |

@@ -138,7 +138,7 @@ The log has one new request. It is recorded under protocol 10, which must be rai
 ## What remains, in order
 
 1. **Run 1,000,000 a second on separate machines again.** None of this has run there.
-2. **The followers' copies** are now four fifths of what the leader sends, about 160 MB/s at that rate. They leave in a burst after each epoch. Either one follower passes entries on to the other, or pieces go to further Raft groups with other leaders.
+2. **The followers' copies** are now four fifths of what the leader sends, about 160 MB/s at that rate. They leave in a burst after each epoch. Workers [now send them](outputs-to-followers.md) instead.
 3. **Cuts to spokes,** 11 to 18% of the leader's bytes at 250,000 a second. A slow reader could report its worker's offset every 50 ms, and get only a cut that it has not reported after 100 ms, or any other record at once.
    That doubles these readers' packets, which [cost more than bytes](messages.md), so it needs a switch on separate machines.
 4. **Retries.** The Rust and TypeScript clients first pause for 10 ms even after `overloaded`, and TypeScript's mixes retries with new calls. A batch with one line of another flow still gets a line for each refusal.
