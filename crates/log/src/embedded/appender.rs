@@ -17,7 +17,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use super::eager::EagerTask;
 use super::folder::Identity;
 use super::packing::pack;
 use super::stale_copy::Run;
@@ -121,7 +120,6 @@ pub(super) struct Appender<A: Addition> {
     queue: mpsc::UnboundedSender<Pending<A>>,
     /// Bounds the bytes that are queued or in flight.
     permits: Arc<Semaphore>,
-    pub(super) task: EagerTask,
 }
 
 impl<A: Addition> Appender<A> {
@@ -133,9 +131,8 @@ impl<A: Addition> Appender<A> {
         stream: Stream,
     ) -> Self {
         let (queue, appends) = mpsc::unbounded_channel();
-        let task =
-            EagerTask::spawn(runtime, async move { run(&server, identity, stream, appends).await });
-        Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)), task }
+        runtime.spawn(async move { run(&server, identity, stream, appends).await });
+        Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)) }
     }
 
     pub(super) fn append(&self, record: A) -> BoxFuture<'static, Result<A::Outcome, LogError>> {

@@ -149,11 +149,7 @@ impl Log for Client {
                 Ok(PartOutcome { receipt: Receipt::Refused, stored: Vec::new() })
             });
         }
-        let outcome = self.parts.append((part, read));
-        // The next epoch begins just now, and the runtime's thread would have to wait for a core.
-        self.parts.task.run_here();
-        self.server.copier.send_here();
-        outcome
+        self.parts.append((part, read))
     }
 
     fn watch_space(&self) -> BoxStream<'static, SpaceReport> {
