@@ -43,9 +43,23 @@ The hosts were quiet, an epoch took 12.3 ms, and a hub waited 9.5 ms for its cut
 | the leader pauses for 1 ms after each sync | −249 ± 155 | +203 ± 268 | |
 | spokes get cuts a third as often | −160 ± 160 | −378 ± 274 | |
 
-**At this rate the copies gain next to nothing,** since the owners' machines pay for them. We had expected 3 ms, from a model in which the owners' links were free.
+A second such run was on slower machines, with only the four of workers. An epoch took 17 ms, and the wait for a cut 15.
 
-**They gain under a higher load.** At 600,000 calls a second, one run of 12 s each gave the figures below. The hosts were noisy, both runs took 10 to 12 machines as owners, and neither was near the limit.
+| change, µs | the wait for a cut | an epoch | |
+|---|--:|--:|---|
+| outputs straight to the followers | **−3,221 ± 276** | +55 ± 420 | kept |
+| the pause, by the rule below | **−1,204 ± 298** | −514 ± 457 | kept |
+| twice that pause | −307 ± 305 | −164 ± 460 | |
+| the engine's thread writes its part to the socket itself | +32 ± 290 | +678 ± 444 | taken back |
+| it writes the copies too | −165 ± 314 | −182 ± 482 | taken back |
+| input is gathered for the followers for 2.5 ms | +118 ± 290 | +410 ± 440 | |
+
+We had guessed that a part waits milliseconds for the hub's main thread, since all cores begin the next epoch just then. It waits 0.2 ms.
+That code is in the commit "Send a machine's part of a cut from the engine's thread".
+
+**So the copies gain 3 ms on slow machines, and next to nothing on quick ones,** where the owners pay about what the cut saves.
+
+**They gain most under a high load.** At 600,000 calls a second, one run of 12 s each gave the figures below. The hosts were noisy, both runs took 10 to 12 machines as owners, and neither was near the limit.
 
 | | p50 / p99, ms | a call's wait for its cut | refused at first | sent by all replicas, MB/s |
 |---|--:|--:|--:|--:|
@@ -59,7 +73,7 @@ The pause is now the least of a commit's time, a third of the last epoch, and 4 
 
 ## What stands in the way
 
-The aim was 5 ms from an epoch's end until its cut is read. With both changes it is about 7. Hubs and the leader noted their times in that run:
+The aim was 5 ms from an epoch's end until its cut is read. **It is missed:** on the quick machines a call waited 8.3 ms while the changes were on for half of the time, so about 7.4 with both. Hubs and the leader noted their times in that run:
 
 | median ms | without copies | with |
 |---|--:|--:|
