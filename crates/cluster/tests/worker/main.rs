@@ -41,6 +41,7 @@
 mod accepted_replays;
 mod counter;
 mod lost_values;
+mod waits;
 mod world;
 
 use std::error::Error;

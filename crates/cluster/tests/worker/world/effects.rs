@@ -96,6 +96,7 @@ impl World {
             }
             // The transcripts show replies as a gateway does that cannot read the log.
             Effect::Reply(replies) => {
+                self.waits.extend(replies.taken.iter().map(|it| it.waited));
                 for (_, frame) in replies.frames {
                     self.node(name).replies.hold(replies.attempt, frame);
                 }

@@ -40,6 +40,8 @@ pub(crate) struct World {
     pub(crate) is_store_taken: bool,
     /// Whether workers count all the time that passes as work.
     pub(crate) is_busy: bool,
+    /// For each record that an epoch took.
+    pub(crate) waits: Vec<Duration>,
     millis: u64,
     nodes: BTreeMap<String, Node>,
     members: BTreeMap<String, Member>,
