@@ -363,6 +363,7 @@ class Entity(metaclass=_EntityType):
         *,
         then: "Callable[[JobResult], object] | Callable[[], object] | None" = None,
         name: str | None = None,
+        per_second: int | None = None,
     ) -> E: ...
     @overload
     def for_each(
@@ -373,16 +374,24 @@ class Entity(metaclass=_EntityType):
         *,
         then: "Callable[[JobResult], object] | Callable[[], object] | None" = None,
         name: str | None = None,
+        per_second: int | None = None,
     ) -> Any: ...
     def for_each(
-        self, entities: Any, of: Any = None, /, *, then: Any = None, name: str | None = None
+        self,
+        entities: Any,
+        of: Any = None,
+        /,
+        *,
+        then: Any = None,
+        name: str | None = None,
+        per_second: int | None = None,
     ) -> Any:
         """Starts a job, as in `self.for_each(self.orders, Order, then=self.called_off).refund()`.
 
         If this call commits, the function runs once on each entity, as a transaction of its own.
         After the last, `then` gets a `JobResult`. `docs/guide/jobs.md` has the details.
         """
-        return Entity._job(self, entities, of, then, name)
+        return Entity._job(self, entities, of, then, name, per_second)
 
     def cancel_job(self, name: str) -> None:
         """Cancels this entity's unfinished jobs of that name, if it has any."""

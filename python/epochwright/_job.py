@@ -25,9 +25,11 @@ class JobResult(Value):
 class Job:
     """What `Entity.for_each` returns. It has one type's functions, and each starts the job."""
 
-    __slots__ = ("_entity", "_name", "_source", "_then")
+    __slots__ = ("_entity", "_name", "_per_second", "_source", "_then")
 
-    def __init__(self, own: Entity, entities: Any, of: Any, then: Any, name: str | None) -> None:
+    def __init__(
+        self, own: Entity, entities: Any, of: Any, then: Any, name: str | None, rate: int | None
+    ) -> None:
         if not hasattr(entities, "_job_source"):
             raise TypeError(
                 "`for_each` takes a sorted map or a range, as in `for_each(self.orders, Order)`, "
@@ -40,13 +42,16 @@ class Job:
         # This raises unless the type is part of the application.
         entity("any")
         self._entity, self._then, self._name = entity, _continuation(own, then), name
+        self._per_second = rate
 
     def __getattr__(self, name: str) -> Callable[..., None]:
         function = declare(typing.cast(Any, self._entity)).get(name)
         if function is None:
             raise AttributeError(f"{self._entity.__name__} has no function `{name}`")
         native, start = function.native, self._source.start
-        return lambda *args, **kwargs: start(native, args, kwargs, self._then, self._name)
+        return lambda *args, **kwargs: start(
+            native, args, kwargs, self._then, self._name, self._per_second
+        )
 
 
 Entity._job = Job

@@ -145,7 +145,7 @@ class Kit(Visitor):
             raise Aborted(*abort)
 
     def run_jobs(self) -> None:
-        """Advances the time until each job has finished or is stuck."""
+        """Advances the time until each job has finished, is paused or is stuck."""
         self._cluster.operate("run_jobs")
 
     def jobs(self) -> list[dict[str, Any]]:
@@ -155,6 +155,16 @@ class Kit(Visitor):
     def cancel_job(self, id: str) -> None:
         """Does what an operator's `jobs cancel` does."""
         if abort := self._cluster.operate("change_job", "cancel", id):
+            raise Aborted(*abort)
+
+    def pause_job(self, id: str) -> None:
+        """Does what an operator's `jobs pause` does."""
+        if abort := self._cluster.operate("change_job", "pause", id):
+            raise Aborted(*abort)
+
+    def resume_job(self, id: str) -> None:
+        """Does what an operator's `jobs resume` does."""
+        if abort := self._cluster.operate("change_job", "resume", id):
             raise Aborted(*abort)
 
     def retry_job(self, id: str) -> None:

@@ -21,6 +21,7 @@ impl JobSource {
         kwargs: &Bound<'_, PyDict>,
         then: Option<Bound<'_, Function>>,
         name: Option<&str>,
+        per_second: Option<u32>,
     ) -> PyResult<()> {
         let encoded = function.get().encode_arguments(args, kwargs)?;
         Frame::with_engine(|frame| {
@@ -32,6 +33,7 @@ impl JobSource {
                 arguments: text(encoded.as_bytes()).expect("JSON is text"),
                 then: then.map(|it| frame.functions.id_of(&it)).transpose()?,
                 name,
+                per_second,
             };
             frame.changes.count += 1;
             jobs::start(frame.functions, frame.scope, (frame.entity_type, frame.key), job).map(drop)

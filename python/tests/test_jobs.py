@@ -1,5 +1,6 @@
 """Jobs, in the test kit and on a real cluster."""
 
+import inspect
 import json
 import signal
 from datetime import UTC, datetime, timedelta
@@ -26,6 +27,9 @@ class Tour(Entity):
     def call_off(self, year: int) -> None:
         bookings = self.bookings.prefix(datetime(year, 1, 1, tzinfo=UTC))
         self.for_each(bookings, Booking, then=self.done, name="refunds").refund(reason="rain")
+
+    def call_off_slowly(self, per_second: int) -> None:
+        self.for_each(self.bookings, Booking, then=self.done, per_second=per_second).refund("rain")
 
     def stop(self) -> None:
         self.cancel_job("refunds")
@@ -227,3 +231,25 @@ def test_status_warns_of_actions_that_no_runner_takes(tmp_path: Path) -> None:
                 cluster.await_death(node["name"])
         client.entity("mail", "1").post()
         wait_until(lambda: "no runner has taken" in run("status", "--dir", cluster.folder).stderr)
+
+
+@pytest.mark.slow
+def test_an_operator_pauses_a_job_and_changes_its_rate(tmp_path: Path) -> None:
+    app = tmp_path / "app" / "tours.py"
+    app.parent.mkdir()
+    imports = "from datetime import *\nfrom typing import Any\nfrom epochwright import *\n"
+    app.write_text(imports + inspect.getsource(Tour) + inspect.getsource(Booking))
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        tour, where = client.entity(Tour, "a"), ("--dir", cluster.folder)
+        tour.book(1000)
+        tour.call_off_slowly(2)
+        job = json.loads(run("jobs", "list", *where).stdout)
+        assert (job["state"], job["per_second"]) == ("running", 2)
+        run("jobs", "pause", job["id"], *where)
+        paused = json.loads(run("jobs", "list", *where).stdout)
+        assert paused["state"] == "paused"
+        before = run("jobs", "resume", job["id"], "--per-second", "5000", *where)
+        assert json.loads(before.stdout)["found"] == paused["found"]
+        wait_until(lambda: tour.get() is not None)
+        result = tour.get()
+        assert result and (result.committed, result.aborted) == (999, 1)

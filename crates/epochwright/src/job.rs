@@ -48,7 +48,13 @@ pub struct Job<'a, Own, E: Functions> {
 
 impl<'a, Own: Functions, E: Functions> Job<'a, Own, E> {
     pub(crate) fn over(entities: impl Entities<E>) -> Self {
-        Self::by(Each { source: entities.source(), starter: Own::NAME, then: None, name: None })
+        Self::by(Each {
+            source: entities.source(),
+            starter: Own::NAME,
+            then: None,
+            name: None,
+            per_second: None,
+        })
     }
 
     fn by(route: Each<'a>) -> Self {
@@ -63,6 +69,11 @@ impl<'a, Own: Functions, E: Functions> Job<'a, Own, E> {
     /// Gives it a name, by which this entity can [cancel](crate::Entity::cancel_job) it.
     pub fn named(self, name: &'a str) -> Self {
         Self::by(Each { name: Some(name), ..self.route })
+    }
+
+    /// Makes at most this many calls a second.
+    pub fn per_second(self, calls: u32) -> Self {
+        Self::by(Each { per_second: Some(calls), ..self.route })
     }
 }
 
@@ -81,6 +92,7 @@ pub struct Each<'a> {
     starter: &'static str,
     then: Option<FunctionId>,
     name: Option<&'a str>,
+    per_second: Option<u32>,
 }
 
 impl Route for Each<'_> {
@@ -89,13 +101,13 @@ impl Route for Each<'_> {
     type Result = Unchecked;
 
     fn call<E: Functions, T>(&self, index: usize, arguments: &[u8]) {
-        let Self { source, starter, then, name } = self.clone();
+        let Self { source, starter, then, name, per_second } = self.clone();
         let readable = (E::DECLARATIONS[index].check)(arguments);
         let started = Frame::with(|frame| {
             readable.map_err(|problem| Stop::abort("unreadable_arguments", problem))?;
             let function = frame.application.function_id::<E>(index);
             let arguments = text(arguments).expect("JSON is text");
-            let job = NewJob { source, function, arguments, then, name };
+            let job = NewJob { source, function, arguments, then, name, per_second };
             jobs::start(frame.application, frame.scope, (starter, frame.key), job)
         });
         started.unwrap_or_else(|stop| unwind(stop));

@@ -30,6 +30,11 @@ impl Show {
         if reason == "abort" { abort("no", "") } else { Ok(()) }
     }
 
+    pub fn call_off_slowly(&mut self, per_second: u32) {
+        let job = self.for_each::<Order>(self.orders.all()).per_second(per_second);
+        job.then(Self::called_off).refund("rain".into());
+    }
+
     pub fn call_off_since(&mut self, time: u64) {
         let orders = self.by_time.all().after((time, ""));
         self.for_each::<Order>(orders).then(Self::called_off).refund("rain".into());
@@ -211,4 +216,33 @@ fn a_cancellation_after_the_last_call_reaches_the_continuation() {
     kit.retry_job(&id).unwrap();
     kit.run_jobs();
     assert_eq!(show.get(), Ok((5, vec![(5, 0, true)])));
+}
+
+#[test]
+fn a_job_keeps_to_its_rate_and_makes_no_progress_while_it_is_paused() {
+    let kit = Kit::new(application!(Show, Order));
+    let show = kit.entity::<Show>("s");
+    show.sell(0, 400, 0).unwrap();
+    assert_eq!(show.call_off_slowly(0).unwrap_err().code, "bad_job_rate");
+    show.call_off_slowly(100).unwrap();
+    let refunds_after = |millis| {
+        kit.advance(Duration::from_millis(millis));
+        show.get().unwrap().0
+    };
+    let first = refunds_after(1000);
+    assert!((90..=101).contains(&first), "{first}");
+
+    let id = &kit.jobs()[0].id;
+    kit.pause_job(id).unwrap();
+    kit.run_jobs();
+    let paused = refunds_after(100);
+    assert_eq!((refunds_after(5000), &*kit.jobs()[0].state), (paused, "paused"));
+
+    kit.resume_job(id).unwrap();
+    assert!((90..=121).contains(&(refunds_after(1000) - paused)), "it has saved up little");
+    kit.pause_job(id).unwrap();
+    kit.cancel_job(id).unwrap();
+    kit.run_jobs();
+    let (refunds, results) = show.get().unwrap();
+    assert!(refunds < 400 && results.len() == 1 && results[0].2, "{results:?}");
 }

@@ -1,6 +1,7 @@
 //! The operator's commands for [jobs](epochwright_engine::jobs).
 
 use std::io::Write;
+use std::num::NonZeroU32;
 
 use anyhow::Context;
 use epochwright_client::{Client, Error};
@@ -19,6 +20,16 @@ pub(crate) enum Command {
     },
     /// Make no more of a job's calls. Its continuation still runs
     Cancel(Chosen),
+    /// Find no more entities for a job. Those that it has found are still called
+    Pause(Chosen),
+    /// Go on with a paused job, or change a job's rate
+    Resume {
+        #[command(flatten)]
+        chosen: Chosen,
+        /// The most calls that it makes in a second [default: as before]
+        #[arg(long, value_name = "CALLS")]
+        per_second: Option<NonZeroU32>,
+    },
     /// Go on with a stuck job
     Retry(Chosen),
     /// Remove a stuck job, without running its continuation
@@ -36,16 +47,23 @@ pub(crate) struct Chosen {
 
 impl Command {
     pub(crate) async fn ask(self) -> anyhow::Result<()> {
+        let mut arguments = json!({});
         let (function, Chosen { ids, cluster }) = match self {
             Self::List { cluster } => return print_all(&cluster.client()?).await,
             Self::Cancel(chosen) => ("cancel", chosen),
+            Self::Pause(chosen) => ("pause", chosen),
+            Self::Resume { chosen, per_second } => {
+                arguments["per_second"] = json!(per_second);
+                ("resume", chosen)
+            }
             Self::Retry(chosen) => ("retry", chosen),
             Self::GiveUp(chosen) => ("give_up", chosen),
         };
         let client = cluster.client()?;
         let calls = ExpiringCalls::default();
         for id in ids {
-            let call = client.prepare(TYPE, OPERATOR, function, &json!({"id": id}))?;
+            arguments["id"] = id.into();
+            let call = client.prepare(TYPE, OPERATOR, function, &arguments)?;
             let before = calls.send(&client, call).await?;
             print(&before).context("cannot print the job")?;
         }

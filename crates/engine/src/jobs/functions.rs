@@ -1,5 +1,7 @@
 //! The built-in functions, and how an application's own functions start and cancel a job.
 
+use std::num::NonZeroU32;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +11,7 @@ use super::{Listing, Source, operator};
 use crate::actions::Given;
 use crate::actions::layer::{Layer, json, read, stored_name};
 use crate::model::action::{AWAITED, ORPHAN};
-use crate::model::job::{JobCall, Progress, Record};
+use crate::model::job::{JobCall, Pace, Progress, Record};
 use crate::{
     Application, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop, Stored, limits,
 };
@@ -38,11 +40,16 @@ pub(crate) enum JobFunction {
     Halt,
     Close,
     Sweep,
+    // Of the operator's entity, and of a job.
+    Pause,
+    Resume,
+    PauseHere,
+    ResumeHere,
 }
 
 /// In the order of their IDs, each with whether it is internal. They follow the application's own. Pending
 /// timers hold some of these names.
-pub(crate) const FUNCTIONS: [(JobFunction, &str, bool); 19] = [
+pub(crate) const FUNCTIONS: [(JobFunction, &str, bool); 23] = [
     (JobFunction::List, "list", false),
     (JobFunction::Cancel, "cancel", false),
     (JobFunction::Retry, "retry", false),
@@ -62,6 +69,10 @@ pub(crate) const FUNCTIONS: [(JobFunction, &str, bool); 19] = [
     (JobFunction::Halt, "halt", true),
     (JobFunction::Close, "close", true),
     (JobFunction::Sweep, "sweep", true),
+    (JobFunction::Pause, "pause", false),
+    (JobFunction::Resume, "resume", false),
+    (JobFunction::PauseHere, "pause_here", true),
+    (JobFunction::ResumeHere, "resume_here", true),
 ];
 
 /// Every job's ID is between these, and no action's is.
@@ -114,6 +125,8 @@ pub struct NewJob<'a> {
     pub then: Option<FunctionId>,
     /// By this the starting entity can [cancel] it.
     pub name: Option<&'a str>,
+    /// The most calls that it makes in a second.
+    pub per_second: Option<u32>,
 }
 
 /// Starts a job from the running entity, which has this type and key. Returns the job's ID.
@@ -123,7 +136,7 @@ pub fn start(
     application: &dyn Application,
     scope: &mut dyn Scope,
     (entity, key): (&str, &str),
-    NewJob { source, function, arguments, then, name }: NewJob,
+    NewJob { source, function, arguments, then, name, per_second }: NewJob,
 ) -> Result<String, Stop> {
     if arguments.len() > limits::JOB_BYTES {
         let (limit, bytes) = (limits::JOB_BYTES, arguments.len());
@@ -131,6 +144,9 @@ pub fn start(
         return Err(Stop::abort("job_too_large", message));
     }
     name.map_or(Ok(()), check_name)?;
+    let per_second = per_second.map(NonZeroU32::try_from).transpose();
+    let per_second =
+        per_second.map_err(|_| Stop::abort("bad_job_rate", "a job's rate must be above 0"))?;
     let parameter = then.map(|it| application.continuation_parameter(it, Given::JobResult));
     parameter.transpose().map_err(|problem| Stop::abort("bad_continuation", problem))?;
     let named = |id: FunctionId| &application.functions()[usize::from(id.0)];
@@ -146,7 +162,7 @@ pub fn start(
         },
         then: then.map(|it| named(it).name.clone()),
         source: Some(source),
-        progress: Progress::default(),
+        progress: Progress { pace: Pace { per_second, ..Pace::default() }, ..Progress::default() },
     };
     let id = format!("{}{:016x}{:08x}", IDS[0], scope.random(), scope.random() as u32);
     scope.put_entry(AWAITED, id.as_bytes(), Some(name.unwrap_or_default().as_bytes()))?;
@@ -191,10 +207,18 @@ struct Chosen {
     id: String,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Resumed {
+    id: String,
+    per_second: Option<NonZeroU32>,
+}
+
 pub(crate) fn check(function: JobFunction, json: &[u8]) -> serde_json::Result<()> {
     match function {
         JobFunction::List => serde_json::from_slice::<Listing>(json).map(drop),
-        JobFunction::Cancel | JobFunction::Retry | JobFunction::GiveUp => {
+        JobFunction::Resume => serde_json::from_slice::<Resumed>(json).map(drop),
+        JobFunction::Cancel | JobFunction::Pause | JobFunction::Retry | JobFunction::GiveUp => {
             serde_json::from_slice::<Chosen>(json).map(drop)
         }
         _ => Ok(()),
@@ -208,10 +232,16 @@ pub(crate) fn run(
     scope: &mut dyn Scope,
 ) -> Result<Json, Stop> {
     use JobFunction::*;
-    let change = |scope, here| operator::change(layer, scope, here, &read::<Chosen>(arguments)?.id);
+    let change =
+        |scope, here| operator::change(layer, scope, here, &read::<Chosen>(arguments)?.id, &());
     Ok(match function {
         List => json(&operator::list(layer, scope, read(arguments)?)?),
         Cancel => json(&change(scope, CancelHere)?),
+        Pause => json(&change(scope, PauseHere)?),
+        Resume => {
+            let Resumed { id, per_second } = read(arguments)?;
+            json(&operator::change(layer, scope, ResumeHere, &id, &per_second)?)
+        }
         Retry => json(&change(scope, RetryHere)?),
         GiveUp => json(&change(scope, GiveUpHere)?),
         Register => json(&operator::register(scope, read(arguments)?)?),
@@ -221,6 +251,8 @@ pub(crate) fn run(
         Finish => json(&Job::load(layer, scope, key)?.finish()?),
         Describe => json(&Job::load(layer, scope, key)?.describe()?),
         CancelHere => json(&Job::load(layer, scope, key)?.cancel()?),
+        PauseHere => json(&Job::load(layer, scope, key)?.pause()?),
+        ResumeHere => json(&Job::load(layer, scope, key)?.go_on(read(arguments)?)?),
         RetryHere => json(&Job::load(layer, scope, key)?.retry()?),
         GiveUpHere => json(&Job::load(layer, scope, key)?.give_up()?),
         Hand => json(&Lane { layer, scope, key }.take(read(arguments)?)?),

@@ -1,6 +1,7 @@
 //! The entity that keeps one job, and leads it from its start to its continuation.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use super::JobFunction::{self, Close, Finish, Halt, Hand, Register, Step, Watch};
 use super::functions::text_field;
@@ -73,13 +74,15 @@ impl<'a> Job<'a> {
         // The page's size follows from the last step's counts. So every run of this step reads the same
         // entries, and can ask for them together with the lanes.
         let Progress { found, counts, pace, .. } = &self.record.progress;
-        let limit = pace.next_page(found.saturating_sub(counts.done()));
+        let now = self.scope.now();
+        let limit = pace.next_page(found.saturating_sub(counts.done())).min(pace.allowance(now));
         let page = source::read(self.layer, self.scope, (self.id, &self.record), limit);
         let mut by_lane = self.count()?;
         let mut gap = IDLE_STEP_GAP;
         if let Some(Found { keys, rest, bytes }) = page? {
             (self.record.source, gap) = (rest, 0);
             self.record.progress.pace.note_page(keys.len(), bytes);
+            self.record.progress.pace.spend(keys.len(), now);
             keys.into_iter().for_each(|key| by_lane.entry(lane_of(&key)).or_default().push(key));
         }
         let Record { call, progress, source, .. } = &mut self.record;
@@ -89,7 +92,10 @@ impl<'a> Job<'a> {
             progress.found += handed.keys.len() as u64;
             Hand.tell((&*self.layer.inner, self.scope), &lane_key(self.id, lane), &handed)?;
         }
-        progress.pace.note_done(progress.counts.done(), self.scope.now());
+        progress.pace.note_done(progress.counts.done(), now);
+        if source.is_some() {
+            gap = gap.max(progress.pace.rest(now));
+        }
         progress.failed_steps = 0;
         if progress.is_cancelled || source.is_none() && progress.counts.done() == progress.found {
             progress.is_over = true;
@@ -169,6 +175,24 @@ impl<'a> Job<'a> {
         self.resume()
     }
 
+    /// The keys that it has read already are still called.
+    pub(super) fn pause(mut self) -> Result<(), Stop> {
+        self.record.progress.pace.is_paused = true;
+        self.save()
+    }
+
+    /// Ends a pause, and replaces the rate if one is given.
+    pub(super) fn go_on(mut self, per_second: Option<NonZeroU32>) -> Result<(), Stop> {
+        let pace = &mut self.record.progress.pace;
+        (pace.is_paused, pace.per_second) = (false, per_second.or(pace.per_second));
+        self.save()?;
+        // Otherwise the watch or an operator sets that timer.
+        if !self.record.progress.is_over && text_field(self.scope, BROKEN)?.is_none() {
+            self.schedule(Step, 0)?;
+        }
+        Ok(())
+    }
+
     /// Why it is stuck, if it is.
     fn stuck(&mut self) -> Result<Option<String>, Stop> {
         Ok(text_field(self.scope, BROKEN)?.filter(|_| self.record.progress.is_stuck_if_broken()))
@@ -198,8 +222,12 @@ impl<'a> Job<'a> {
     pub(super) fn describe(mut self) -> Result<ListedJob, Stop> {
         let stuck = self.stuck()?;
         let Record { name, started, entity, key, call, source, progress, .. } = self.record;
-        let Progress { found, counts, is_cancelled, .. } = progress;
-        let state = if is_cancelled { "cancelled" } else { "running" };
+        let Progress { found, counts, is_cancelled, pace, .. } = progress;
+        let state = match pace.is_paused && source.is_some() {
+            _ if is_cancelled => "cancelled",
+            true => "paused",
+            false => "running",
+        };
         Ok(ListedJob {
             id: self.id.into(),
             name,
@@ -208,6 +236,7 @@ impl<'a> Job<'a> {
             entity: self.layer.type_name(&entity).into(),
             key,
             started_millis: started / 1000,
+            per_second: pace.per_second,
             found: found - counts.repeated,
             found_all: source.is_none(),
             committed: counts.committed,

@@ -1,7 +1,9 @@
 //! The entity that has the ID of every unfinished job, and what an operator can ask of it.
 //!
-//! Its functions are `list`, a read that takes a [`Listing`], and `cancel`, `retry` and `give_up`. Those take an
-//! `id`, and return the job as it was before.
+//! Its functions are `list`, a read that takes a [`Listing`], and `cancel`, `pause`, `resume`, `retry` and `give_up`.
+//! Those take an `id`, and return the job as it was before. `resume` may also take a `per_second`.
+
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +36,7 @@ pub struct Page {
 pub struct ListedJob {
     pub id: String,
     pub name: Option<String>,
-    /// `running`, `cancelled` or `stuck`.
+    /// `running`, `paused`, `cancelled` or `stuck`.
     pub state: String,
     /// What it calls, as in `order.refund`.
     pub function: String,
@@ -43,6 +45,8 @@ pub struct ListedJob {
     pub key: String,
     /// Since 1970.
     pub started_millis: u64,
+    /// The most calls that it makes in a second.
+    pub per_second: Option<NonZeroU32>,
     /// The entities that it has found so far, and whether it will look for no more.
     pub found: u64,
     pub found_all: bool,
@@ -74,8 +78,9 @@ pub(super) fn change(
     scope: &mut dyn Scope,
     function: JobFunction,
     id: &str,
+    arguments: &impl Serialize,
 ) -> Result<ListedJob, Stop> {
     entry(scope, JOBS, id)?.ok_or_else(|| unknown(id))?;
     let before = JobFunction::Describe.ask((&*layer.inner, scope), id)?;
-    function.tell((&*layer.inner, scope), id, &()).map(|()| before)
+    function.tell((&*layer.inner, scope), id, arguments).map(|()| before)
 }

@@ -2,6 +2,8 @@
 //!
 //! Too few waiting calls leave workers idle. Too many would be late timers, which take time from clients.
 //! So the window holds about what the job has lately done in [`LEAD`], or in [`LEAD_STEPS`] if those take longer.
+//!
+//! A job with a rate reads no faster than that, and a paused one reads nothing.
 
 use crate::limits;
 use crate::model::job::Pace;
@@ -19,6 +21,10 @@ const MAX_WINDOW: u64 = 32_768;
 const SAFE_PAGE: u32 = (limits::RANGE_BYTES / limits::ENTRY_VALUE_BYTES - 1) as u32;
 const MAX_PAGE: usize = 4096;
 const PAGE_BYTES: usize = 256 << 10;
+/// A job with a rate reads this much of it at a time, and saves up no more than the second figure.
+const RATED_STEP: (u64, u64) = (50_000, 200_000);
+/// A paused job only adds up its counts, this often.
+const PAUSED_STEP: u64 = 1_000_000;
 
 impl Pace {
     /// How many keys to read, while so many are waiting. Each page costs a transaction in every lane, so
@@ -27,6 +33,37 @@ impl Pace {
         let window = self.window.max(MIN_WINDOW);
         let room = window.saturating_sub(waiting);
         if room < window / 4 { 0 } else { self.page.max(SAFE_PAGE).min(room as u32) }
+    }
+
+    /// How many keys its rate allows now.
+    pub(super) fn allowance(&self, now: u64) -> u32 {
+        let Some(interval) = self.interval() else {
+            return if self.is_paused { 0 } else { u32::MAX };
+        };
+        let saved = (now * 1000).checked_sub(self.earliest_read(now));
+        saved.filter(|_| !self.is_paused).map_or(0, |saved| (saved / interval + 1) as u32)
+    }
+
+    pub(super) fn spend(&mut self, keys: usize, now: u64) {
+        self.next_read = self.interval().map(|it| self.earliest_read(now) + it * keys as u64);
+    }
+
+    /// The least time until the next step, while there is more to read.
+    pub(super) fn rest(&self, now: u64) -> u64 {
+        match self.per_second {
+            _ if self.is_paused => PAUSED_STEP,
+            Some(_) if self.allowance(now) == 0 => RATED_STEP.0,
+            _ => 0,
+        }
+    }
+
+    /// In nanoseconds, as is the next.
+    fn interval(&self) -> Option<u64> {
+        self.per_second.map(|rate| 1_000_000_000u64.div_ceil(rate.get().into()))
+    }
+
+    fn earliest_read(&self, now: u64) -> u64 {
+        self.next_read.unwrap_or(now * 1000).max(now.saturating_sub(RATED_STEP.1) * 1000)
     }
 
     pub(super) fn note_page(&mut self, entries: usize, bytes: usize) {

@@ -5,6 +5,7 @@
 //! that it knows about jobs.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +128,13 @@ pub(crate) struct Pace {
     /// When the window was last set, and how many keys were done by then.
     pub(crate) set_at: u64,
     pub(crate) done_then: u64,
+    /// The most keys that it reads in a second, and the time in nanoseconds from which it may read the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) per_second: Option<NonZeroU32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) next_read: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_paused: bool,
 }
 
 impl Progress {

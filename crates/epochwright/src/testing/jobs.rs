@@ -25,22 +25,22 @@ impl Cluster {
         }
     }
 
-    /// Moves the time on until each job has finished or is stuck.
+    /// Moves the time on until each job has finished, is paused or is stuck.
     pub fn run_jobs(&mut self) -> Result<(), Function> {
-        while self.list_jobs()?.iter().any(|job| job.stuck.is_none()) {
+        while self.list_jobs()?.iter().any(|job| job.stuck.is_none() && job.state != "paused") {
             self.advance(STRIDE)?;
         }
         Ok(())
     }
 
-    /// `function` is `cancel`, `retry` or `give_up`.
+    /// `function` is `cancel`, `pause`, `resume`, `retry` or `give_up`.
     pub fn change_job(&mut self, function: &str, id: &str) -> Result<Outcome<()>, Function> {
         Ok(self.ask_type::<ListedJob>(TYPE, OPERATOR, function, json!({"id": id}))?.map(drop))
     }
 }
 
 impl Kit {
-    /// [Advances](Self::advance) the time until each job has finished or is stuck.
+    /// [Advances](Self::advance) the time until each job has finished, is paused or is stuck.
     pub fn run_jobs(&self) {
         self.cluster.borrow_mut().run_jobs().unwrap_or_else(not_deterministic);
     }
@@ -53,6 +53,16 @@ impl Kit {
     /// Does what an operator's `jobs cancel` does.
     pub fn cancel_job(&self, id: &str) -> Outcome<()> {
         self.cluster.borrow_mut().change_job("cancel", id).unwrap_or_else(not_deterministic)
+    }
+
+    /// Does what an operator's `jobs pause` does.
+    pub fn pause_job(&self, id: &str) -> Outcome<()> {
+        self.cluster.borrow_mut().change_job("pause", id).unwrap_or_else(not_deterministic)
+    }
+
+    /// Does what an operator's `jobs resume` does.
+    pub fn resume_job(&self, id: &str) -> Outcome<()> {
+        self.cluster.borrow_mut().change_job("resume", id).unwrap_or_else(not_deterministic)
     }
 
     /// Does what an operator's `jobs retry` does.

@@ -1,4 +1,4 @@
-// The unfinished jobs with their progress, and buttons to cancel, retry or give up each.
+// The unfinished jobs with their progress, and buttons to pause, resume, cancel, retry or give up each.
 
 import { byId, count, element, request } from "./page.js";
 
@@ -18,8 +18,10 @@ async function change(id, verb) {
 function newRow({ id, entity, key, state, stuck, function: called }) {
   const button = (label, verb, warning) =>
     element("button", { onclick: () => (!warning || confirm(warning)) && change(id, verb) }, label);
+  const cancel = button("Cancel", "cancel", `Cancel ${id}? The calls that have run are not undone.`);
   const buttons = {
-    running: [button("Cancel", "cancel", `Cancel ${id}? The calls that have run are not undone.`)],
+    running: [cancel, " ", button("Pause", "pause")],
+    paused: [cancel, " ", button("Resume", "resume")],
     cancelled: [],
     stuck: [button("Retry", "retry"), " ", button("Give up", "give-up", `Remove ${id} without its continuation?`)],
   };

@@ -83,11 +83,19 @@ impl Frontend {
         head: &Parts,
         path: &str,
     ) -> Result<Reply, Refusal> {
-        let Some((id, verb @ ("cancel" | "retry" | "give-up"))) = path.split_once('/') else {
-            let message = "the path must end in /{id}/cancel, /{id}/retry or /{id}/give-up";
+        let Some((id, verb @ ("cancel" | "pause" | "resume" | "retry" | "give-up"))) =
+            path.split_once('/')
+        else {
+            let message = "the path must end in /{id}/ and cancel, pause, resume, retry or give-up";
             return Err(Refusal::bad_request(message));
         };
-        let arguments = json!({"id": decode("the job's ID", id)?}).to_string();
+        let mut arguments = json!({"id": decode("the job's ID", id)?});
+        if let Some(query) = head.uri.query().filter(|it| verb == "resume" && !it.is_empty()) {
+            let rate = query.strip_prefix("per_second=").and_then(|it| it.parse::<u32>().ok());
+            let bad = || Refusal::bad_request("the query may have per_second=CALLS");
+            arguments["per_second"] = rate.ok_or_else(bad)?.into();
+        }
+        let arguments = arguments.to_string();
         self.operate(caller, head, JOBS, &verb.replace('-', "_"), &arguments).await
     }
 

@@ -79,6 +79,7 @@ impl Tours {
                     arguments: "{}",
                     then: Some(self.id("then")),
                     name: Some("refunds"),
+                    per_second: None,
                 };
                 let id = jobs::start(self, scope, ("tour", key), job)?;
                 self.tell(scope, "add", key, id.into())?;
