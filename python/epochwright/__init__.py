@@ -22,6 +22,7 @@ from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
 from ._index import Index, Page, Query
 from ._job import JobResult
+from ._priority import BACKGROUND, CRITICAL, priority
 from ._public import ANYONE, OWNER, SIGNED_IN, Caller, allow, claim, role
 from ._schema import field
 from ._sorted_map import SortedMap
@@ -29,6 +30,8 @@ from .client import AsyncClient, Backlog, Client, Event, Reply
 
 __all__ = [
     "ANYONE",
+    "BACKGROUND",
+    "CRITICAL",
     "OWNER",
     "SIGNED_IN",
     "Abort",
@@ -60,6 +63,7 @@ __all__ = [
     "field",
     "gather",
     "internal",
+    "priority",
     "read_only",
     "role",
 ]

@@ -18,6 +18,7 @@ from ._hashing import check_sets
 from ._json import Changed, to_json
 from ._members import abort, function_hints, is_marked, place
 from ._passed import Receiver, Untyped
+from ._priority import Priority
 from ._proof import proof
 from ._public import Mark
 from ._shape import arguments_shape
@@ -47,7 +48,7 @@ def declare_function(
     name: str,
     written: Callable[..., Any],
     is_internal: bool,
-    marks: list[Mark],
+    marks: list[Mark | Priority],
 ) -> Function:
     """`owner` is the class that it is written in."""
     method = MethodType(written, instance)
@@ -65,12 +66,16 @@ def declare_function(
     check_sets(where, tuple[given, result])  # type: ignore[valid-type]
     check_records(where, tuple[given, result])  # type: ignore[valid-type]
     read_only = is_marked(name, written, "_read_only")
+    priorities = [it.name for it in marks if isinstance(it, Priority)] or ["normal"]
+    if len(priorities) > 1:
+        raise TypeError(f"{where} has more than one `@priority`")
     native = _native.Function(
         entity=instance._name,
         name=name,
         internal=is_internal,
         read_only=read_only,
-        allowed=msgspec.json.encode([mark.for_runtime() for mark in marks]),
+        allowed=msgspec.json.encode([it.for_runtime() for it in marks if isinstance(it, Mark)]),
+        priority=msgspec.json.encode(priorities[0]),
         instance=instance,
         method=method,
         arguments_type=arguments.type,

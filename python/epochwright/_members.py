@@ -11,6 +11,7 @@ from typing import Any
 
 from . import _hints, _native
 from ._entity import INTERNAL_NAMES, Abort, Entity
+from ._priority import Priority
 from ._public import MARKED, Mark
 from ._reference import looks_up_method
 
@@ -82,20 +83,21 @@ def internal_names(entity: type) -> set[str]:
         names |= aliases
 
 
-def marks(entity: type) -> dict[tuple[type, str], list[Mark]]:
+def marks(entity: type) -> dict[tuple[type, str], list[Mark | Priority]]:
     """By the class that a function is written in, and its name."""
-    found: dict[tuple[type, str], list[Mark]] = {}
+    found: dict[tuple[type, str], list[Mark | Priority]] = {}
     for base in entity.__mro__:
         own = {name: it for owner, name, it in written_members(base) if owner is base}
         for function, mark in vars(base).get(MARKED, ()):
             names = [n for n, it in own.items() if id(function) in map(id, _own_layers(n, it))]
             where = f"{base.__name__}.{names[0] if names else function.__name__}"
+            where += " is marked with " + ("`@allow`" if isinstance(mark, Mark) else "`@priority`")
             if len(names) != 1:
                 count = f"the names {' and '.join(names)}" if names else "no name in its class"
-                raise TypeError(f"{where} is marked with `@allow`, but has {count}; it needs one")
+                raise TypeError(f"{where}, but has {count}; it needs one")
             [name] = names
             if name[0] == "_" or name in internal_names(base) or not inspect.isfunction(own[name]):
-                raise TypeError(f"{where} is marked with `@allow`, but no client can call it")
+                raise TypeError(f"{where}, but no client can call it")
             found.setdefault((base, name), []).append(mark)
     return found
 

@@ -112,6 +112,7 @@ class JobSource:
         kwargs: dict[str, Any],
         then: Function | None,
         name: str | None,
+        per_second: int | None,
     ) -> None: ...
 
 def cancel_job(name: str) -> None: ...
@@ -144,6 +145,7 @@ class Function:
         internal: bool,
         read_only: bool,
         allowed: bytes,
+        priority: bytes,
         instance: object,
         method: Callable[..., Any],
         arguments_type: type,

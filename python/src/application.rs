@@ -183,6 +183,10 @@ impl epochwright_engine::Application for Functions {
         &self.functions[usize::from(function.0)].get().allowed
     }
 
+    fn priority(&self, function: FunctionId) -> epochwright_engine::Priority {
+        self.functions[usize::from(function.0)].get().priority
+    }
+
     fn schema(&self) -> &[TypeSchema] {
         &self.schema
     }

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use epochwright_engine::{Allow, Invocation, Json, Stop};
+use epochwright_engine::{Allow, Invocation, Json, Priority, Stop};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use serde_json::value::RawValue;
@@ -19,6 +19,7 @@ pub(crate) struct Function {
     pub(crate) identity: epochwright_engine::Function,
     read_only: bool,
     pub(crate) allowed: Vec<Allow>,
+    pub(crate) priority: Priority,
     /// What the method gets as `self`.
     pub(crate) instance: Py<PyAny>,
     /// Bound to `instance`.
@@ -43,8 +44,8 @@ pub(crate) struct Function {
 #[pymethods]
 impl Function {
     #[new]
-    #[pyo3(signature = (*, entity, name, internal, read_only, allowed, instance, method, arguments_type,
-                        arguments_proof, pass_arguments, decode_arguments,
+    #[pyo3(signature = (*, entity, name, internal, read_only, allowed, priority, instance, method,
+                        arguments_type, arguments_proof, pass_arguments, decode_arguments,
                         unpack_arguments, encode_result, result_proof, is_result_constrained,
                         decode_result, arguments_shape))]
     #[allow(clippy::too_many_arguments)]
@@ -54,6 +55,7 @@ impl Function {
         internal: bool,
         read_only: bool,
         allowed: &[u8],
+        priority: &[u8],
         instance: Py<PyAny>,
         method: Py<PyAny>,
         arguments_type: Py<PyAny>,
@@ -72,6 +74,7 @@ impl Function {
             identity,
             read_only,
             allowed: serde_json::from_slice(allowed).map_err(bad_json)?,
+            priority: serde_json::from_slice(priority).map_err(bad_json)?,
             instance,
             method,
             arguments_type,

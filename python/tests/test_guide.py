@@ -38,6 +38,14 @@ def test_the_example_of_jobs_works(tmp_path: Path, monkeypatch: pytest.MonkeyPat
     importlib.import_module("jobs_guide").test_every_order_is_refunded()
 
 
+def test_the_waiting_room_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    text = GUIDE.with_stem("overload").read_text()
+    [example] = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
+    (tmp_path / "overload_guide.py").write_text(example)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("overload_guide").test_a_fan_pays_in_turn()
+
+
 def test_the_example_of_indexes_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     text = GUIDE.with_stem("indexes").read_text()
     [example] = re.findall(r"```python\n(.*?)```", text, re.DOTALL)

@@ -29,7 +29,7 @@ class PendingCall {
   readonly text: string;
   readonly bytes: number;
   readonly reply: Promise<FinalReply>;
-  /** The attempts that have ended without a final reply. Any of them may still take effect. */
+  /** Above 0 if an attempt has ended without a final reply. Each one doubles the next pause. */
   attempts = 0;
   isDone = false;
   readonly #isRead: boolean;
@@ -153,6 +153,7 @@ export class Batcher {
     const calls = [...batch.values()];
     const isRetry = calls.some((call) => call.attempts > 0);
     const chunks = this.#gateways.send({
+      hasOnlyRetries: calls.every((call) => call.attempts > 0),
       path: "/v1/batch",
       body: calls.map((call) => call.text).join("\n"),
       bodyBytes: calls.reduce((sum, call) => sum + call.bytes, 0),
@@ -163,8 +164,13 @@ export class Batcher {
     try {
       for await (const { status, lines } of chunks) {
         for (const reply of lines.map(parseReply)) {
-          if (reply.outcome === "retry") this.#gateways.lastError = reply.error.code;
-          else if (status === 200) batch.get(reply.id ?? "")?.finish(reply);
+          if (reply.outcome === "retry") {
+            this.#gateways.lastError = reply.error.code;
+            if (reply.error.code !== "overloaded") continue;
+            for (const call of status === 200 ? [batch.get(reply.id ?? "")] : calls) {
+              if (call) call.attempts = Math.max(call.attempts, TUNING.doublingsInOverload);
+            }
+          } else if (status === 200) batch.get(reply.id ?? "")?.finish(reply);
           else if (reply.outcome === "rejected") for (const call of calls) call.finish(reply);
         }
       }
@@ -173,8 +179,11 @@ export class Batcher {
     }
     const unanswered = calls.filter((call) => !call.isDone);
     if (unanswered.length === 0) return;
-    const attempts = Math.min(...unanswered.map((call) => ++call.attempts));
-    setTimeout(() => this.#enqueue(unanswered), backoff(attempts));
+    for (const call of unanswered) call.attempts += 1;
+    for (const attempts of new Set(unanswered.map((call) => call.attempts))) {
+      const alike = unanswered.filter((call) => call.attempts === attempts);
+      setTimeout(() => this.#enqueue(alike), backoff(attempts));
+    }
   }
 }
 

@@ -35,6 +35,8 @@ export interface HttpRequest {
   /** After this long without any data, the request fails in any case. */
   failAfter: number;
   isRetry?: boolean;
+  /** The gateway is told so, or the retries of a mild overload would look like a flood. */
+  hasOnlyRetries?: boolean;
   signal?: AbortSignal | undefined;
 }
 
@@ -81,7 +83,7 @@ export class Gateways {
     const post = (headers: Record<string, string>) =>
       this.#fetch(gateway.url + request.path, {
         ...(request.body === undefined ? {} : { method: "POST", body: request.body }),
-        headers,
+        headers: request.hasOnlyRetries ? { ...headers, "epochwright-retry": "1" } : headers,
         cache: "no-store",
         signal: controller.signal,
       });

@@ -35,4 +35,6 @@ export const TUNING = {
   /** The pause before a retry doubles from the first of these to the second. */
   firstPause: 10,
   maxPause: 1000,
+  /** After `overloaded`, it has doubled at least this often. A call keeps its place meanwhile. */
+  doublingsInOverload: 5,
 } as const;

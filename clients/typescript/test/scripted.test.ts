@@ -291,3 +291,24 @@ test("a refused token is renewed once, and its calls keep their expiring IDs", a
   await assert.rejects(signedOut.call("a", "k", "f"), { name: "Rejected", code: "unauthorized" });
   assert.match(new Client({ gateways, token: "eyJ.e30.c2ln" }).newId(), /^until:/);
 });
+
+for (const status of [200, 503]) {
+  test(`after \`overloaded\` in a ${status}, a call pauses and says that it is a retry`, async () => {
+    const attempts: { at: number; isMarked: boolean }[] = [];
+    const answer: typeof fetch = async (_url, init) => {
+      const isMarked = new Headers(init?.headers).has("epochwright-retry");
+      attempts.push({ at: performance.now(), isMarked });
+      const error = { code: "overloaded", message: "" };
+      const refusal = JSON.stringify({ id: status === 200 ? "a" : null, outcome: "retry", error });
+      if (attempts.length === 1) return new Response(refusal, { status });
+      return new Response('{"id":"a","outcome":"committed","result":7,"position":[1,1]}');
+    };
+    const onlyBatches: typeof fetch = async (url, init) =>
+      init?.body ? answer(url, init) : new Response("{}");
+    const client = new Client({ gateways, fetch: onlyBatches });
+    assert.equal(await client.call("e", "k", "f", {}, { id: "a" }), 7);
+    const [first, second] = attempts;
+    assert.deepEqual([first?.isMarked, second?.isMarked], [false, true]);
+    assert.ok(first && second && second.at - first.at > 150);
+  });
+}

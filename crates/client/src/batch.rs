@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::gateways::{Attempt, AttemptError, Gateways, backoff, jitter};
 use crate::tuning::TUNING;
-use crate::{Call, Error, Outcome, Reply};
+use crate::{Call, Error, Outcome, Problem, Reply};
 
 type Answer = oneshot::Sender<Result<Reply, Error>>;
 
@@ -24,6 +24,7 @@ pub(crate) struct PendingCall {
     answer: Answer,
     /// Whether an earlier attempt may have reached the cluster, and so may take effect.
     in_doubt: bool,
+    /// Each doubles its next pause.
     attempts: u32,
 }
 
@@ -34,6 +35,13 @@ impl PendingCall {
 
     fn accepts(&self, reply: &Reply) -> bool {
         reply.outcome != Outcome::Retry || reply.error.as_ref().is_some_and(self.call.yields_to)
+    }
+
+    /// A quick retry would only add to an overload, and the call keeps its place without one.
+    fn postpone(&mut self, problem: &Problem) {
+        if problem.code == "overloaded" {
+            self.attempts = self.attempts.max(TUNING.doublings_in_overload);
+        }
     }
 
     fn finish(self, reply: Reply) {
@@ -185,7 +193,9 @@ impl Batch {
                 answered.for_each(|(_, pending)| pending.finish(for_all.clone()));
             }
             if !self.calls.is_empty() {
-                attempt.postponed(&for_all.problem());
+                let problem = for_all.problem();
+                attempt.postponed(&problem);
+                self.calls.values_mut().for_each(|pending| pending.postpone(&problem));
             }
             return Ok(());
         }
@@ -207,7 +217,9 @@ impl Batch {
         if self.calls.get(id).is_some_and(|pending| pending.accepts(&reply)) {
             self.calls.remove(id).expect("it was just found").finish(reply);
         } else if reply.outcome == Outcome::Retry {
-            attempt.postponed(&reply.problem());
+            let problem = reply.problem();
+            attempt.postponed(&problem);
+            self.calls.get_mut(id).into_iter().for_each(|pending| pending.postpone(&problem));
         }
     }
 }

@@ -81,7 +81,7 @@ impl Call {
     }
 
     /// Turns off retries on overload: if the cluster answers `overloaded`, that is this call's
-    /// reply. As after any `retry`, the call may still take effect.
+    /// reply. That attempt has no effect, but an earlier one that timed out still may.
     #[must_use]
     pub fn unless_overloaded(self) -> Self {
         Self { yields_to: |it| it.code == "overloaded", ..self }

@@ -40,6 +40,7 @@ impl Gateways {
         token: Option<String>,
         user_token: Option<TokenSource>,
         ca: Option<&Path>,
+        background: bool,
     ) -> Result<Self, Error> {
         let all = urls.into_iter().map(|url| Gateway::new(url.as_ref()));
         let all = all.collect::<Result<Vec<_>, _>>()?;
@@ -47,6 +48,9 @@ impl Gateways {
             return Err(Error::Usage("a client needs at least one gateway's URL".into()));
         }
         let mut headers = HeaderMap::new();
+        if background {
+            headers.insert("epochwright-priority", HeaderValue::from_static("background"));
+        }
         if let Some(token) = token {
             if user_token.is_some() {
                 return Err(Error::Usage("give either `token` or `user_token`".into()));

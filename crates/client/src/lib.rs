@@ -72,6 +72,9 @@ pub struct Options {
     /// Returns the W3C `traceparent` of the caller's current span, if it has one. It runs in the
     /// caller's task, for each call that has none of its own.
     pub traceparent: fn() -> Option<String>,
+    /// Its calls give way to all others. `import` uses it.
+    #[doc(hidden)]
+    pub background: bool,
 }
 
 impl Default for Options {
@@ -83,6 +86,7 @@ impl Default for Options {
             timeout: Duration::from_secs(30),
             id_lifetime: None,
             traceparent: || None,
+            background: false,
         }
     }
 }
@@ -111,7 +115,7 @@ impl Client {
     /// Like [`new`](Self::new), with a token, a certificate to trust or other time limits.
     pub fn with_options(
         gateways: impl IntoIterator<Item: AsRef<str>>,
-        Options { token, user_token, ca, timeout, id_lifetime, traceparent }: Options,
+        Options { token, user_token, ca, timeout, id_lifetime, traceparent, background }: Options,
     ) -> Result<Self, Error> {
         let confined =
             token.as_deref().and_then(|it| it.trim().strip_prefix("ids~")?.split_once('~'));
@@ -119,7 +123,8 @@ impl Client {
         let is_user = user_token.is_some() || token.as_deref().is_some_and(token::is_jwt);
         // Half of what a gateway allows, so that this clock may be wrong either way.
         let id_lifetime = id_lifetime.or(is_user.then_some(USER_ID_LIFETIME / 2));
-        let gateways = Arc::new(Gateways::new(gateways, token, user_token, ca.as_deref())?);
+        let gateways =
+            Arc::new(Gateways::new(gateways, token, user_token, ca.as_deref(), background)?);
         let (queue, queued) = mpsc::channel(TUNING.queued_calls);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
         let ((watches, commands), last_call) = (mpsc::unbounded_channel(), Arc::default());

@@ -37,6 +37,8 @@ pub(crate) struct Tuning {
     pub(crate) first_backoff: Duration,
     /// The pause doubles up to this, which bounds the delay after an outage ends.
     pub(crate) max_backoff: Duration,
+    /// After `overloaded`, the pause has doubled at least this often.
+    pub(crate) doublings_in_overload: u32,
     /// Shorter than a gateway's idle timeout, so that the gateway never closes a connection that
     /// the client is about to reuse.
     pub(crate) idle_connection: Duration,
@@ -72,6 +74,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     avoid_for: Duration::from_secs(5),
     first_backoff: Duration::from_millis(10),
     max_backoff: Duration::from_secs(1),
+    doublings_in_overload: 5,
     idle_connection: Duration::from_secs(30),
     probe_interval: Duration::from_millis(80),
     probe_head_start: Duration::from_millis(140),

@@ -82,6 +82,22 @@ async fn only_unanswered_calls_are_sent_again_and_under_the_same_ids() {
 }
 
 #[tokio::test]
+async fn a_call_is_not_sent_again_at_once_to_an_overloaded_cluster() {
+    let (url, _) = gateway(|number, lines| match number {
+        0 => (StatusCode::OK, refuse(&lines[0]["id"], "retry", "overloaded")),
+        2 => (StatusCode::SERVICE_UNAVAILABLE, refuse(&Value::Null, "retry", "overloaded")),
+        _ => echo_all(number, lines),
+    })
+    .await;
+    let client = Client::new([url]).unwrap();
+    for n in 0..2 {
+        let began = std::time::Instant::now();
+        assert_eq!(call(&client, n).await, Ok(n));
+        assert!(began.elapsed() >= Duration::from_millis(160));
+    }
+}
+
+#[tokio::test]
 async fn a_retry_says_that_it_is_one() {
     let marks = Arc::<Mutex<Vec<bool>>>::default();
     let seen = marks.clone();

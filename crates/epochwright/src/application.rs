@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use epochwright_engine::actions::{ActionType, Attempt, Ending, Given, Task};
 use epochwright_engine::indexes::IndexType;
 use epochwright_engine::{
-    Allow, Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
-    StoredEntity, TypeSchema,
+    Allow, Description, FieldId, Function, FunctionId, Invocation, Json, Priority, Scope,
+    Signature, Stop, StoredEntity, TypeSchema,
 };
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
@@ -36,6 +36,7 @@ pub struct Declaration {
     pub internal: bool,
     pub read_only: bool,
     pub allowed: &'static [Allow],
+    pub priority: Priority,
     pub parameters: &'static [&'static str],
     pub describe: fn(&mut SchemaGenerator) -> Signature,
     pub parameter_types: fn() -> Vec<stored::value::Type>,
@@ -245,6 +246,10 @@ impl epochwright_engine::Application for Application {
 
     fn allowed(&self, function: FunctionId) -> &[Allow] {
         self.declarations[usize::from(function.0)].allowed
+    }
+
+    fn priority(&self, function: FunctionId) -> Priority {
+        self.declarations[usize::from(function.0)].priority
     }
 
     fn schema(&self) -> &[TypeSchema] {

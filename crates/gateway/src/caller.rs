@@ -3,15 +3,16 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use epochwright_cluster::overload::Client;
+use epochwright_cluster::overload::{Client, Priority};
 use epochwright_engine::actions::is_reserved;
 use epochwright_engine::{self as engine, Allow, expiry, imports, indexes};
-use epochwright_link::Grant;
+use epochwright_link::{Grant, TokenPriority};
 use hyper::StatusCode;
 
 use crate::backpressure::{ANONYMOUS, Token, USERS};
 use crate::outcome::Refusal;
 use crate::public::{Allowance, EXPIRED, User, WatchPermit, ids};
+use crate::refusals::Refused;
 use crate::validate::{Catalog, Unchecked, make_id};
 
 /// The default has no limits.
@@ -27,6 +28,8 @@ pub(crate) struct Caller {
     pub(crate) person: Option<Person>,
     /// Functions take it for anonymous, since its reply is for anyone.
     pub(crate) is_hidden: bool,
+    /// Its request has asked to give way to all others.
+    pub(crate) is_background: bool,
 }
 
 /// One of the public.
@@ -44,13 +47,13 @@ impl Caller {
             only_calls: true,
             token: USERS,
             person: Some(Person::User(user)),
-            is_hidden: false,
+            ..Self::default()
         }
     }
 
     pub(crate) fn anonymous(allowance: Arc<Allowance>) -> Self {
         let person = Some(Person::Anonymous(allowance));
-        Self { grant: None, only_calls: true, token: ANONYMOUS, person, is_hidden: false }
+        Self { grant: None, only_calls: true, token: ANONYMOUS, person, ..Self::default() }
     }
 
     pub(crate) fn is_public(&self) -> bool {
@@ -121,6 +124,20 @@ impl Caller {
             }
             (None, None) => 0,
         })
+    }
+
+    pub(crate) fn priority(&self) -> Priority {
+        match self.grant.as_ref().and_then(|grant| grant.priority) {
+            _ if self.is_background => Priority::Background,
+            Some(TokenPriority::Background) => Priority::Background,
+            Some(TokenPriority::Critical) => Priority::Critical,
+            None => Priority::Normal,
+        }
+    }
+
+    /// Stands for its calls where they are refused before their functions are known.
+    pub(crate) fn as_refused(&self) -> Refused {
+        Refused { function: None, client: self.client(), priority: self.priority() }
     }
 
     /// A token that may call anything may import. The notes are about request IDs, and are confined as those are.

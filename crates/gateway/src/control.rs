@@ -12,6 +12,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::refusals::Overload;
 use crate::tuning::TUNING;
 
 /// Keeps `control` up to date with the log. Never returns.
@@ -118,6 +119,8 @@ pub(crate) struct Status {
     time: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) time_standstill: Option<Standstill>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) overload: Option<Overload>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) log_replicas: Vec<ReplicaStatus>,
 }
@@ -175,6 +178,10 @@ impl Status {
         Self { log_replicas, ..self }
     }
 
+    pub(crate) fn with_overload(self, overload: Option<Overload>) -> Self {
+        Self { overload, ..self }
+    }
+
     pub(crate) fn of(control: &ControlLog) -> Self {
         let (view, cut) = (control.view(), control.last_cut());
         let workers = view.into_iter().flat_map(|view| {
@@ -187,6 +194,7 @@ impl Status {
         let standstill = record.standstill.zip(record.advice(time));
         Self {
             log_replicas: Vec::new(),
+            overload: None,
             time: Date(time).to_string(),
             time_standstill: standstill
                 .map(|(it, message)| Standstill { code: it.code(), message }),

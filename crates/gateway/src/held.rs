@@ -31,7 +31,7 @@ impl ReplyFrame {
     fn without_large_answers(self) -> Self {
         let mut replies = Vec::new();
         for Reply { ticket, answer } in self.read() {
-            let answer = if large_part(answer).is_some() { Answer::Shed } else { answer };
+            let answer = if large_part(answer).is_some() { Answer::Unfinished } else { answer };
             Reply { ticket, answer }.write(&mut replies);
         }
         Self { replies: replies.into(), ..self }
@@ -117,7 +117,8 @@ mod tests {
 
         held.confirm(ATTEMPT);
         let frames = held.release(&ControlLog::default());
-        let shed = frames.iter().flat_map(ReplyFrame::read).filter(|it| it.answer == Answer::Shed);
+        let shed =
+            frames.iter().flat_map(ReplyFrame::read).filter(|it| it.answer == Answer::Unfinished);
         assert_eq!(Vec::from_iter(shed.map(|it| it.ticket)), vec![0; count / 2]);
         assert_eq!(frames.iter().flat_map(ReplyFrame::read).count(), 2 * count);
         assert_eq!(backpressure.unread_bytes.used(), 0);

@@ -11,6 +11,7 @@
 //! the table until it is executed, because newer calls have to wait behind it.
 
 mod overload;
+mod shed;
 
 use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::overload::{Client, Flow, Tuning};
+use epochwright_cluster::overload::{Flow, Priority, Tuning, priority_of};
 use epochwright_cluster::{Cut, EpochTimes, Member, Timing, View, ViewNumber};
 use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
@@ -41,7 +42,7 @@ pub(crate) const TICKETS_EACH: u64 = TUNING.append.submission_calls as u64;
 /// The submission's number, and the call's index. A ticket has only the number's lower bits, so this
 /// is the last such number up to `next_number`.
 pub(crate) fn split_ticket(ticket: u64, next_number: u64) -> (u64, usize) {
-    const NUMBERS: u64 = (1 << Client::TICKET_SHIFT) / TICKETS_EACH;
+    const NUMBERS: u64 = (1 << Priority::TICKET_SHIFT) / TICKETS_EACH;
     const { assert!(TICKETS_EACH.is_power_of_two()) };
     let age = next_number.wrapping_sub(ticket / TICKETS_EACH) % NUMBERS;
     (next_number.wrapping_sub(age), (ticket % TICKETS_EACH) as usize)
@@ -70,6 +71,11 @@ struct Pending {
     stage: Stage,
     resend: Resend,
     unanswered: usize,
+    /// The calls that were [shed], by index, whose clients have not been told yet.
+    shed: Vec<(usize, &'static Refusal)>,
+    /// How often it was put in a record, and the newest view when it last was.
+    copies: u32,
+    view: ViewNumber,
     arrived: Instant,
     /// When the submission arrived, or was last known to have been executed. Calls that are resent
     /// after execution were waiting for the store or for a link, which does not indicate overload.
@@ -113,6 +119,8 @@ pub(crate) struct InFlight {
     detector: overload::Detector,
     /// The age of the oldest submission that has not been executed, as of the last sweep.
     longest_wait: Duration,
+    /// The view of the newest cut, as of the last sweep.
+    cut_view: ViewNumber,
     out_of_memory_until: Instant,
     pub(crate) timer: CallTimer,
     pub(crate) shards: Shards,
@@ -148,6 +156,7 @@ impl InFlight {
             metrics,
             detector: overload::Detector::new(now),
             longest_wait: Duration::ZERO,
+            cut_view: 0,
             out_of_memory_until: now,
             timer: CallTimer::default(),
             shards,
@@ -175,6 +184,9 @@ impl InFlight {
             submission,
             stage: Stage::Queued,
             resend: Resend::Unasked,
+            shed: Vec::new(),
+            copies: 0,
+            view: 0,
             arrived: now,
             entered: now,
             sent: now,
@@ -182,7 +194,7 @@ impl InFlight {
         };
         self.queue.push(self.next_number, &mut pending);
         if self.queue.held() == Some(pending.flow) {
-            self.backpressure.throttle.refused(pending.unanswered);
+            self.backpressure.throttle.add_demand(pending.unanswered);
         }
         self.pending.insert(self.next_number, pending);
         self.next_number += 1;
@@ -266,10 +278,12 @@ impl InFlight {
                 continue;
             }
             (pending.stage, pending.sent) = (Stage::Appending, now);
+            (pending.copies, pending.view) =
+                (pending.copies + 1, self.routing.0.max(self.cut_view));
             numbers.push(number);
             pending.times.sent(numbers[0], now);
         }
-        let mut throttled = self.backpressure.throttle.take_refusals();
+        let mut throttled = self.backpressure.throttle.take_demand();
         if requests == 0 {
             records.insert(shard, BatchWriter::new(self.gateway));
         }
@@ -412,12 +426,17 @@ impl InFlight {
             self.metrics.functions.record(function, id, &reply.answer, pending.age.took);
         }
         self.rates.count(flows, bytes, &reply.answer, now);
-        if matches!(reply.answer, Answer::Overloaded(_)) {
-            self.detector.since_shed = Duration::ZERO;
+        if let Answer::Overloaded(flow) = reply.answer {
+            // Background calls are shed long before others need be.
+            if priority_of(flow) != Priority::Background {
+                self.detector.since_shed = Duration::ZERO;
+            }
         } else if pending.age.is_prompt {
             self.queue.credit += Tuning::DEFAULT.surplus.1 * overload::weight(bytes);
         }
-        if !pending.abandoned {
+        if let Some(refusal) = shed::refusal(reply.answer).filter(|_| !pending.abandoned) {
+            pending.shed.push((index, refusal));
+        } else if !pending.abandoned {
             if let Some(times) = times {
                 self.timer.answered(number, &mut pending.times, times, now);
             }
@@ -440,7 +459,7 @@ impl InFlight {
                 }
                 client.write(tag, &self.metrics, |out| match (rejection, large) {
                     (Some(rejection), _) => rejection.write(Some(id), out),
-                    (None, Some(_)) => Refusal::OVERLOADED.write(Some(id), out),
+                    (None, Some(_)) => Refusal::UNREAD.write(Some(id), out),
                     (None, None) => write_answer(id, answer, out),
                 });
             }
@@ -450,7 +469,11 @@ impl InFlight {
             client.flush(&self.metrics);
             self.metrics.submission_seconds.observe((now - pending.arrived).as_secs_f64());
             self.queue.remove(number, pending.flow);
-            self.pending.remove(&number);
+            if pending.shed.is_empty() {
+                self.pending.remove(&number);
+            } else {
+                pending.submission.backlog.set(0);
+            }
         }
         true
     }
@@ -476,6 +499,7 @@ impl InFlight {
             self.sweep_at = now + TUNING.replies.sweep_interval;
             if let Some(cut) = cut {
                 self.shards.observe(cut, now);
+                self.cut_view = cut.view;
             }
             let stalled = self.shards.newly_stalled(now);
             self.send_again(stalled, "append_stalled");
@@ -490,7 +514,8 @@ impl InFlight {
     /// Resends or times out submissions as needed. Returns the age of the oldest that has not been
     /// executed.
     fn sweep(&mut self, now: Instant) -> Duration {
-        let mut longest_wait = Duration::ZERO;
+        let (mut longest_wait, mut oldest) = (Duration::ZERO, Duration::ZERO);
+        let throttle = &self.backpressure.throttle;
         self.pending.retain(|number, pending| {
             if matches!(pending.stage, Stage::Executed(_)) {
                 pending.entered = now;
@@ -510,6 +535,14 @@ impl InFlight {
                 }
                 Stage::Executed(at) => (now - *at >= TUNING.replies.overdue).then_some("overdue"),
             };
+            pending.tell_of_shed_calls(self.cut_view, (throttle, &self.metrics), now);
+            if pending.unanswered == 0 && pending.shed.is_empty() {
+                self.queue.remove(*number, pending.flow);
+                return false;
+            }
+            if !pending.abandoned && priority_of(pending.flow) != Priority::Background {
+                oldest = oldest.max(now - pending.arrived);
+            }
             if let Some(reason) = resend_reason {
                 self.metrics.resent(reason, pending.unanswered);
                 self.queue.push(*number, pending);
@@ -517,10 +550,15 @@ impl InFlight {
                 pending.resend = Resend::Done;
                 self.queue.push(*number, pending);
             }
-            if !matches!(pending.stage, Stage::Executed(_)) {
+            if !matches!(pending.stage, Stage::Executed(_)) && pending.unanswered > 0 {
                 longest_wait = longest_wait.max(now - pending.entered);
             }
             if !pending.abandoned && now - pending.arrived >= TUNING.replies.deadline {
+                let calls = &pending.submission.calls;
+                for (index, _) in calls.flows().filter(|it| self.rates.throttled(it.1).is_some()) {
+                    let (id, flows, place) = calls.as_waiter(index);
+                    throttle.keep_place(id, flows, place, pending.arrived);
+                }
                 pending.submission.refuse(&Refusal::UNAVAILABLE, &self.metrics);
                 pending.abandoned = true;
             }
@@ -531,6 +569,7 @@ impl InFlight {
             }
             !over
         });
+        throttle.refusals.advance(oldest, self.rates.fronts.in_line, now);
         longest_wait
     }
 }

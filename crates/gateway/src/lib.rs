@@ -50,6 +50,7 @@ mod outcome;
 mod previews;
 mod public;
 mod reads;
+mod refusals;
 mod reply_writer;
 mod routing;
 mod shards;
@@ -60,6 +61,7 @@ mod throttle;
 mod traces;
 mod tuning;
 mod validate;
+mod waiting_room;
 mod watches;
 
 use std::future::pending;
@@ -174,6 +176,7 @@ async fn serve_on(
         publisher,
         application: application.clone(),
         metrics: metrics.clone(),
+        backpressure: backpressure.clone(),
         workers: workers.clone(),
         control: control.clone(),
         held: Held::new(backpressure.held_bytes.clone()),

@@ -26,6 +26,9 @@ pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0
 
 type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
+/// The labels and the counts of the refused attempts.
+type Series = Vec<([(&'static str, String); 3], u64)>;
+
 pub(crate) struct Metrics {
     replies: Labelled,
     /// The series of `replies`, cached so that counting a reply needs no lookup.
@@ -85,10 +88,11 @@ impl Metrics {
         backpressure: &Backpressure,
         events: &Events,
         status: &Status,
+        refused: Series,
         public: Option<&Public>,
     ) -> String {
         let mut text = String::new();
-        encode(&mut text, &self.registry(backpressure, events, status, public))
+        encode(&mut text, &self.registry(backpressure, events, status, refused, public))
             .expect("a string takes any write");
         text
     }
@@ -98,6 +102,7 @@ impl Metrics {
         backpressure: &Backpressure,
         events: &Events,
         status: &Status,
+        refused: Series,
         public: Option<&Public>,
     ) -> Registry {
         let mut registry = Registry::with_prefix("epochwright");
@@ -126,6 +131,7 @@ impl Metrics {
 
         let gateway = registry.sub_registry_with_prefix("gateway");
         public::register(public, gateway);
+        register_overload(gateway, status, refused);
         gateway.register(
             "replies",
             "Replies sent, by outcome; a batch that is refused whole counts once",
@@ -179,6 +185,23 @@ impl Metrics {
         }
         registry
     }
+}
+
+fn register_overload(registry: &mut Registry, status: &Status, refused: Series) {
+    let attempts = Family::<[(&str, String); 3], Counter>::default();
+    for (labels, count) in refused {
+        // The encoder writes a label as it is, and a token's name may be any text.
+        let escape =
+            |it: String| it.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+        attempts.get_or_create(&labels.map(|(name, value)| (name, escape(value)))).inc_by(count);
+    }
+    registry.register("refused_attempts", "Attempts that were refused for overload", attempts);
+    let (wait, calls) = (status.overload.as_ref())
+        .map_or((0.0, 0), |it| (it.longest_wait_seconds, it.waiting_calls as u64));
+    let help = "In an overload, the longest that a call has waited, through its retries";
+    registry.register("longest_wait_seconds", help, ConstGauge::new(wait));
+    let help = "About how many refused calls keep coming back";
+    registry.register("waiting_calls", help, ConstGauge::new(calls));
 }
 
 fn register_log(registry: &mut Registry, replicas: &[ReplicaStatus]) {
@@ -238,7 +261,8 @@ mod tests {
             round_trip: Some(Default::default()),
         };
         let status = Status::of(&Default::default()).with_log(vec![replica]);
-        let registry = metrics.registry(&backpressure, &events, &status, None);
+        let refused = vec![(["function", "token", "priority"].map(|it| (it, it.into())), 1)];
+        let registry = metrics.registry(&backpressure, &events, &status, refused, None);
         documented::assert_documented(&registry, "Gateway");
     }
 }

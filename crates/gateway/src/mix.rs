@@ -3,12 +3,13 @@
 //! Workers give functions equal time, so they shed only the dearest. That is right for a flood. But
 //! when a whole workload grows, it would refuse the orders and keep the payments for them. The two
 //! look alike at any one moment, so the gateway compares each function's calls with its own past.
-//! Functions that have grown as much as a throttled one lose the same part of their calls.
+//! Functions that have grown as much as a throttled one lose the same part of their calls, unless
+//! their priority is higher.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use epochwright_cluster::overload::{Flow, Tuning};
+use epochwright_cluster::overload::{Flow, Tuning, priority_of};
 
 const TUNING: Tuning = Tuning::DEFAULT;
 /// The usual rate is the median of so many rate windows. The few in which an overload had begun
@@ -77,6 +78,7 @@ impl Mix {
         let Some(leader) = self.grown().find(|it| it.flow == leader) else { return Vec::new() };
         let alike = leader.growth() / ALIKE..leader.growth() * ALIKE;
         let all = self.grown().filter(|it| it.flow != leader.flow && alike.contains(&it.growth()));
+        let all = all.filter(|it| priority_of(it.flow) <= priority_of(leader.flow));
         all.map(|it| (it.flow, it.usual.max(it.recent * served / leader.recent))).collect()
     }
 

@@ -43,7 +43,8 @@ impl Outcome {
     }
 }
 
-/// A reply that is not final: `retry` or `rejected`.
+/// A reply that is not final: `retry` or `rejected`. The code `overloaded` is only for an attempt that
+/// has had no effect, and cannot have any.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Refusal {
     pub(crate) status: StatusCode,
@@ -67,6 +68,22 @@ impl Refusal {
         StatusCode::SERVICE_UNAVAILABLE,
         "overloaded",
         "there is more work than the cluster can do; send this again later, with the same ID",
+    );
+    /// The throttle has counted it, and keeps the call's place.
+    pub(crate) const THROTTLED: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "overloaded",
+        "there is more work than the cluster can do; send this again with the same ID, to keep its place",
+    );
+    pub(crate) const MAY_STILL_RUN: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        "the cluster is behind, and this may still run; send it again, with the same ID",
+    );
+    pub(crate) const UNREAD: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        "this token's clients leave too many replies unread; send this again, with the same ID",
     );
     pub(crate) const SLOW_CHECK: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
@@ -181,6 +198,11 @@ impl Refusal {
         Self { status, code, message: message.into() }
     }
 
+    /// Whether it says that the gateway has no room, whatever the call.
+    pub(crate) fn is_for_lack_of_room(&self) -> bool {
+        [&Self::OVERLOADED, &Self::SHORT_OF_MEMORY].contains(&self)
+    }
+
     pub(crate) fn bad_request(message: impl Into<String>) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
     }
@@ -198,13 +220,14 @@ impl Refusal {
 }
 
 /// The runtime's codes whose messages may have an exception's text, stored values, or names from the source.
-const FAULTS: [&str; 19] = [
+const FAULTS: [&str; 20] = [
     "panic",
     "exception",
     "bad_continuation",
     "bad_event",
     "bad_field",
     "bad_job_name",
+    "bad_job_rate",
     "bad_query",
     "bad_time",
     "bad_timer_name",

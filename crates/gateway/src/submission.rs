@@ -13,6 +13,7 @@ use crate::public::ids;
 use crate::reply_writer::{ReplyWriter, Tag};
 use crate::traces::Trace;
 use crate::tuning::TUNING;
+use crate::waiting_room::Place;
 
 /// The calls from one batch or one batcher, packed into two allocations.
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub(crate) struct Calls {
     rejection_bytes: usize,
     /// Those of the few calls that are traced, by index.
     traces: BTreeMap<usize, Trace>,
+    /// Those of the calls that have waited in line, by rising index.
+    places: Vec<(usize, Place)>,
 }
 
 /// Why this version of the application rejects a call. It applies only if the call's ID is unknown.
@@ -116,6 +119,18 @@ impl Calls {
         }
     }
 
+    /// Notes the place that the call which was just added has given up.
+    pub(crate) fn place_last(&mut self, place: Place) {
+        self.places.push((self.entries.len() - 1, place));
+    }
+
+    /// What the waiting room knows a call by: its stored ID, its flows, and the place that it had.
+    pub(crate) fn as_waiter(&self, index: usize) -> (&str, Flows, Option<Place>) {
+        let Entry { bounds: [id, key, ..], flows, .. } = self.entries[index];
+        let at = self.places.binary_search_by_key(&index, |(index, _)| *index);
+        (&self.text[id as usize..key as usize], flows, at.ok().map(|at| self.places[at].1))
+    }
+
     pub(crate) fn trace(&mut self, index: usize) -> Option<&mut Trace> {
         self.traces.get_mut(&index)
     }
@@ -175,7 +190,7 @@ impl Calls {
     }
 
     /// The calls that have no answer yet. A call's ticket is `first_ticket` plus its index, with
-    /// its client, and one more bit if it is traced.
+    /// its client, its priority, and one more bit if it is traced.
     pub(crate) fn unanswered<'a>(
         &'a self,
         first_ticket: u64,
@@ -200,7 +215,7 @@ impl Calls {
                 }
             };
             let is_traced = self.traces.contains_key(&((ticket - first_ticket) as usize));
-            let ticket = entry.flows.client.ticket(ticket);
+            let ticket = entry.flows.client.ticket(entry.flows.priority().ticket(ticket));
             let ticket = if is_traced { ticket | Request::TRACED } else { ticket };
             Request { ticket, id: &self.text[id..key], action }
         })
@@ -247,6 +262,12 @@ impl Submission {
         self.calls.entries.last_mut().expect("a call was added").tag = tag;
         self.backlog.set(self.calls.len());
         self.memory.set(self.calls.memory());
+    }
+
+    /// Writes the reply of a call that is marked as answered already.
+    pub(crate) fn refuse_one(&mut self, index: usize, refusal: &Refusal, metrics: &Metrics) {
+        let (entry, text) = (&self.calls.entries[index], &self.calls.text);
+        self.client.write(entry.tag, metrics, |out| refusal.write(Some(entry.id(text)), out));
     }
 
     /// Answers every unanswered call with `refusal`.

@@ -9,7 +9,11 @@
 //! A batch's calls of one flow pass or are refused together, as far as the rate allows. One line can then refuse
 //! a whole batch, where a line for each call would take more of the network than the calls that run.
 //!
-//! Each token has flows of its own, so no token is throttled for the calls of another.
+//! Each token and each priority has flows of its own, so none is throttled for the calls of another.
+//!
+//! The calls that pass are those at the front of their flow's [line](crate::waiting_room). They are not
+//! here but come back now and then, so the front has as many as it takes to use the rate. An allowance
+//! that the front leaves unused goes to the calls close behind it.
 //!
 //! The functions that have [grown with](crate::mix) a throttled one are throttled too.
 
@@ -20,14 +24,26 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, Guard};
-use epochwright_cluster::overload::{Flow, Flows, Tuning};
-use epochwright_engine::Answer;
+use epochwright_cluster::overload::{Flow, Flows, Priority, Tuning};
+use epochwright_engine::{Answer, FunctionId};
 
 use crate::mix::Mix;
+use crate::refusals::{Refusals, Refused};
+use crate::waiting_room::{Place, SAMPLE, WaitingRoom};
 
 /// Beyond its surplus, a flow may pass this many calls a second, or kilobytes if its calls are larger.
 /// Those cost a worker nothing to shed.
 const MIN_RATE: f64 = 1000.0;
+
+/// The least and the most seconds of a flow's rate that the front of its line holds. It needs more the less
+/// often calls come back, and where they also try other gateways.
+const FRONT_SECONDS: (f64, f64) = (0.25, 16.0);
+/// It is adjusted until its calls come back at this many times the rate, so that little of that goes unused.
+const FRONT_ATTEMPTS: f64 = 1.25;
+/// What the front leaves unused goes to calls within this many times its length.
+const NEAR_FRONT: usize = 3;
+/// How often fronts are reviewed.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(40);
 
 const TUNING: Tuning = Tuning::DEFAULT;
 
@@ -35,38 +51,50 @@ const TUNING: Tuning = Tuning::DEFAULT;
 pub(crate) struct Throttle {
     origin: Instant,
     limiters: ArcSwap<BTreeMap<Flow, Arc<RateLimiter>>>,
-    refusals: AtomicU32,
+    /// For the workers: the refusals of first attempts.
+    demand: AtomicU32,
+    room: WaitingRoom,
+    pub(crate) refusals: Refusals,
 }
 
-/// Spaces out one flow's calls. The times are in nanoseconds, and `next` counts from the
-/// throttle's origin.
-#[derive(Default)]
+/// Spaces out one flow's calls. The times are in nanoseconds, and count from the throttle's origin.
 struct RateLimiter {
     interval: AtomicU64,
     next: AtomicU64,
-    refusals: AtomicU32,
+    /// The last place in the front of the line, and the last that is near it.
+    front: [AtomicU64; 2],
+    /// The attempts of the calls there, since the last review.
+    front_attempts: AtomicU32,
+    demand: AtomicU32,
 }
 
 impl Throttle {
     pub(crate) fn new(origin: Instant) -> Self {
-        Self { origin, limiters: ArcSwap::default(), refusals: AtomicU32::new(0) }
+        let (limiters, demand) = Default::default();
+        Self { origin, limiters, demand, room: WaitingRoom::new(), refusals: Refusals::new(origin) }
     }
 
     pub(crate) fn gate(&self) -> Gate<'_> {
-        let (limiters, turns) = (self.limiters.load(), BTreeMap::new());
-        Gate { throttle: self, limiters, turns, has_retries: false }
+        let (limiters, (turns, refused)) = (self.limiters.load(), Default::default());
+        Gate { throttle: self, limiters, turns, refused, has_retries: false }
     }
 
     fn nanos(&self, time: Instant) -> u64 {
         (time - self.origin).as_nanos() as u64
     }
 
-    pub(crate) fn refused(&self, calls: usize) {
-        self.refusals.fetch_add(calls as u32, Relaxed);
+    /// Gives a call that passed and was shed its place again. If it had none, that is when it `arrived`.
+    pub(crate) fn keep_place(&self, id: &str, flows: Flows, had: Option<Place>, arrived: Instant) {
+        let (waiter, arrived) = (self.room.waiter(id, flows), self.nanos(arrived));
+        self.room.keep(waiter, had.unwrap_or(arrived), had.and(Some(arrived)));
     }
 
-    pub(crate) fn take_refusals(&self) -> u32 {
-        self.refusals.swap(0, Relaxed)
+    pub(crate) fn add_demand(&self, calls: usize) {
+        self.demand.fetch_add(calls as u32, Relaxed);
+    }
+
+    pub(crate) fn take_demand(&self) -> u32 {
+        self.demand.swap(0, Relaxed)
     }
 
     pub(crate) fn flows(&self) -> usize {
@@ -74,12 +102,16 @@ impl Throttle {
     }
 }
 
-/// One request's use of the throttle. A refusal writes nothing that threads share.
+/// One request's use of the throttle.
 pub(crate) struct Gate<'a> {
     throttle: &'a Throttle,
     limiters: Guard<Arc<BTreeMap<Flow, Arc<RateLimiter>>>>,
-    turns: BTreeMap<Flow, Turn>,
-    /// The calls were sent before. A retry is no new demand, so its refusal is not counted.
+    /// By flow, and by whether the calls are at the front of its line and near it. Each comes with
+    /// the attempts that the limiter has not been told of.
+    turns: BTreeMap<(Flow, bool, bool), (Turn, u32)>,
+    /// The refusals that have not been counted yet, with their calls' longest wait.
+    refused: BTreeMap<Refused, (usize, u64)>,
+    /// The calls were sent before, perhaps to another gateway. A retry is no new demand.
     pub(crate) has_retries: bool,
 }
 
@@ -88,29 +120,54 @@ pub(crate) struct Gate<'a> {
 enum Turn {
     Unasked,
     Passes,
-    /// With the refusals that the limiter has not been told of.
+    /// With the demand that the limiter has not been told of.
     Refuses(u32),
 }
 
+/// A call that has passed, with the place that it has given up.
+pub(crate) struct Passed(pub(crate) Option<Place>);
+
 impl Gate<'_> {
+    /// `None` if the call is refused.
     #[inline]
-    pub(crate) fn allows(&mut self, flows: Flows, now: Instant) -> bool {
-        let limiter = self.limiters.get_key_value(&flows.entity);
-        let Some((flow, limiter)) =
-            limiter.or_else(|| self.limiters.get_key_value(&flows.function))
-        else {
-            return true;
+    pub(crate) fn pass(
+        &mut self,
+        (id, function): (&str, FunctionId),
+        flows: Flows,
+        now: Instant,
+    ) -> Option<Passed> {
+        let Some((flow, limiter)) = limiter_of(&self.limiters, flows) else {
+            return Some(Passed(None));
         };
-        let (now, turn) = (self.throttle.nanos(now), self.turns.entry(*flow));
-        let (turn, refusal) = (turn.or_insert(Turn::Unasked), u32::from(!self.has_retries));
+        let (room, now) = (&self.throttle.room, self.throttle.nanos(now));
+        let waiter = room.waiter(id, flows);
+        let had = room.take(waiter);
+        let place = had.unwrap_or(now);
+        let [is_front, is_near] = limiter.front.each_ref().map(|last| place <= last.load(Relaxed));
+        let unused = if is_front { 0 } else { TUNING.rate_window.as_nanos() as u64 * 3 / 4 };
+        let latest = now.saturating_sub(unused);
+        let (turn, attempts) =
+            self.turns.entry((*flow, is_front, is_near)).or_insert((Turn::Unasked, 0));
+        *attempts += 1;
+        let demand = u32::from(!self.has_retries && had.is_none());
         *turn = match *turn {
-            Turn::Unasked if limiter.take(now, Duration::ZERO) => Turn::Passes,
+            Turn::Unasked if is_near && limiter.take(now, latest) => Turn::Passes,
             // Later requests pay that back, and an epoch's work more hardly lengthens the queue.
-            Turn::Passes if limiter.take(now, TUNING.min_work) => Turn::Passes,
-            Turn::Refuses(calls) => Turn::Refuses(calls + refusal),
-            Turn::Unasked | Turn::Passes => Turn::Refuses(refusal),
+            Turn::Passes if limiter.take(now, latest + TUNING.min_work.as_nanos() as u64) => {
+                Turn::Passes
+            }
+            Turn::Refuses(calls) => Turn::Refuses(calls + demand),
+            Turn::Unasked | Turn::Passes => Turn::Refuses(demand),
         };
-        matches!(turn, Turn::Passes)
+        if matches!(turn, Turn::Passes) {
+            return Some(Passed(had));
+        }
+        room.keep(waiter, place, had.and(Some(now)));
+        let whose =
+            Refused { function: Some(function), client: flows.client, priority: flows.priority() };
+        let (attempts, waited) = self.refused.entry(whose).or_default();
+        (*attempts, *waited) = (*attempts + 1, now.saturating_sub(place).max(*waited));
+        None
     }
 
     /// Catches up with the throttle, after other tasks have run.
@@ -120,10 +177,16 @@ impl Gate<'_> {
     }
 
     fn report_refusals(&mut self) {
-        for (flow, turn) in &mut self.turns {
-            if let Turn::Refuses(calls @ 1..) = turn {
-                self.limiters[flow].refusals.fetch_add(std::mem::take(calls), Relaxed);
+        for ((flow, is_front, _), (turn, attempts)) in &mut self.turns {
+            if *is_front && *attempts > 0 {
+                self.limiters[flow].front_attempts.fetch_add(std::mem::take(attempts), Relaxed);
             }
+            if let Turn::Refuses(calls @ 1..) = turn {
+                self.limiters[flow].demand.fetch_add(std::mem::take(calls), Relaxed);
+            }
+        }
+        while let Some((whose, (attempts, waited))) = self.refused.pop_first() {
+            self.throttle.refusals.count(whose, attempts, Duration::from_nanos(waited));
         }
     }
 }
@@ -134,14 +197,79 @@ impl Drop for Gate<'_> {
     }
 }
 
+/// A call whose entity and function are both throttled is limited by its entity.
+#[inline]
+fn limiter_of<T>(limiters: &BTreeMap<Flow, T>, flows: Flows) -> Option<(&Flow, &T)> {
+    limiters.get_key_value(&flows.entity).or_else(|| limiters.get_key_value(&flows.function))
+}
+
 impl RateLimiter {
-    /// Takes the next call's place, if that is at most `ahead` of `now`.
-    fn take(&self, now: u64, ahead: Duration) -> bool {
+    /// It starts without any saved-up allowance.
+    fn new(now: u64) -> Self {
+        Self {
+            interval: 0.into(),
+            next: now.into(),
+            front: [u64::MAX; 2].map(AtomicU64::new),
+            front_attempts: 0.into(),
+            demand: 0.into(),
+        }
+    }
+
+    /// Takes the next call's time, unless that is after `latest`.
+    fn take(&self, now: u64, latest: u64) -> bool {
         let earliest = now.saturating_sub(TUNING.rate_window.as_nanos() as u64);
-        let latest = now + ahead.as_nanos() as u64;
         let advance =
             |next: u64| (next <= latest).then(|| next.max(earliest) + self.interval.load(Relaxed));
         self.next.fetch_update(Relaxed, Relaxed, advance).is_ok()
+    }
+}
+
+/// How long the front of each flow's line is.
+pub(crate) struct Fronts {
+    /// In seconds of the flow's rate.
+    seconds: BTreeMap<Flow, f64>,
+    reviewed: Instant,
+    /// About how many calls are in all lines, without background calls.
+    pub(crate) in_line: usize,
+}
+
+impl Fronts {
+    fn review(&mut self, throttle: &Throttle, now: Instant) {
+        let (limiters, time) = (throttle.limiters.load(), throttle.nanos(now));
+        if now - self.reviewed < REVIEW_INTERVAL && self.seconds.keys().eq(limiters.keys()) {
+            return;
+        }
+        let passed = (now - self.reviewed).min(TUNING.rate_window).as_secs_f64();
+        (self.reviewed, self.in_line) = (now, 0);
+        self.seconds.retain(|flow, _| limiters.contains_key(flow));
+        // For each flow: how many more of the sample fit in its front and near that, each with the last place there.
+        let mut fronts = BTreeMap::from_iter(limiters.iter().map(|(flow, limiter)| {
+            let rate = 1e9 / limiter.interval.load(Relaxed).max(1) as f64;
+            let attempts = f64::from(limiter.front_attempts.swap(0, Relaxed));
+            // A front that has the whole line can get no more attempts.
+            let most = if limiter.front[0].load(Relaxed) == u64::MAX { 0.0 } else { 1.0 };
+            let lacking = (FRONT_ATTEMPTS * passed - attempts / rate).clamp(-1.0, most);
+            let seconds = self.seconds.entry(*flow).or_insert(1.0);
+            *seconds = (*seconds * (2.0 * lacking).exp()).clamp(FRONT_SECONDS.0, FRONT_SECONDS.1);
+            let sampled = (*seconds * rate) as usize / SAMPLE + 1;
+            (*flow, [(sampled, u64::MAX), (sampled.saturating_mul(NEAR_FRONT), u64::MAX)])
+        }));
+        throttle.room.review(time, |flows, place| {
+            self.in_line += SAMPLE * usize::from(flows.priority() != Priority::Background);
+            let flow = limiter_of(&fronts, flows).map(|(flow, _)| *flow);
+            let parts = flow.and_then(|flow| fronts.get_mut(&flow)).into_iter().flatten();
+            for (left, last) in parts.filter(|(left, _)| *left > 0) {
+                *left -= 1;
+                *last = if *left == 0 { place } else { u64::MAX };
+            }
+        });
+        for (limiter, parts) in limiters.values().zip(fronts.into_values()) {
+            limiter
+                .front
+                .iter()
+                .zip(parts)
+                .for_each(|(front, (_, last))| front.store(last, Relaxed));
+        }
     }
 }
 
@@ -149,6 +277,7 @@ impl RateLimiter {
 pub(crate) struct Rates {
     flows: BTreeMap<Flow, Rate>,
     pub(crate) mix: Mix,
+    pub(crate) fronts: Fronts,
 }
 
 struct Rate {
@@ -167,7 +296,8 @@ struct Rate {
 
 impl Rates {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { flows: BTreeMap::new(), mix: Mix::new(now) }
+        let fronts = Fronts { seconds: BTreeMap::new(), reviewed: now, in_line: 0 };
+        Self { flows: BTreeMap::new(), mix: Mix::new(now), fronts }
     }
 
     pub(crate) fn count(&mut self, flows: Flows, bytes: usize, answer: &Answer, now: Instant) {
@@ -215,10 +345,10 @@ impl Rates {
         let followers = self.followers();
         let old = throttle.limiters.load();
         for (flow, limiter) in old.iter() {
-            let calls = limiter.refusals.swap(0, Relaxed);
+            let calls = limiter.demand.swap(0, Relaxed);
             self.mix.refused(*flow, calls);
             // Workers take many refusals for a flood, and then keep epochs small.
-            throttle.refused(if followers.is_empty() { calls as usize } else { 0 });
+            throttle.add_demand(if followers.is_empty() { calls as usize } else { 0 });
         }
         self.mix.advance(self.flows.is_empty(), now);
 
@@ -227,9 +357,8 @@ impl Rates {
             limits.entry(flow).and_modify(|own| *own = own.min(limit)).or_insert(limit);
         }
         let limiters = BTreeMap::from_iter(limits.into_iter().map(|(flow, limit)| {
-            // A new limiter starts without any saved-up allowance.
-            let new = || RateLimiter { next: throttle.nanos(now).into(), ..RateLimiter::default() };
-            let limiter = old.get(&flow).cloned().unwrap_or_else(|| Arc::new(new()));
+            let new = || Arc::new(RateLimiter::new(throttle.nanos(now)));
+            let limiter = old.get(&flow).cloned().unwrap_or_else(new);
             limiter.interval.store((1e9 / limit) as u64, Relaxed);
             if let Some(opens) = self.flows.get(&flow).and_then(|rate| rate.opens) {
                 limiter.next.fetch_max(throttle.nanos(opens), Relaxed);
@@ -239,6 +368,7 @@ impl Rates {
         if !limiters.keys().eq(old.keys()) {
             throttle.limiters.store(Arc::new(limiters));
         }
+        self.fronts.review(throttle, now);
     }
 
     /// Those of the function that may pass the smallest part of its calls.
@@ -289,14 +419,14 @@ mod tests {
     fn passed(batch_calls: usize, calls_a_second: u64) -> Vec<usize> {
         let (start, flows) = (Instant::now(), Flows::of("seat", "a", "purchase"));
         let interval = (1_000_000_000 / calls_a_second).into();
-        let limiter = Arc::new(RateLimiter { interval, ..RateLimiter::default() });
+        let limiter = Arc::new(RateLimiter { interval, ..RateLimiter::new(0) });
         let throttle = Throttle::new(start);
         throttle.limiters.store(Arc::new([(flows.function, limiter)].into()));
         let batch = |millisecond| {
             let (mut gate, now) = (throttle.gate(), start + Duration::from_millis(millisecond));
             let allows = |_: &usize| {
                 gate.resume();
-                gate.allows(flows, now)
+                gate.pass(("id", FunctionId(0)), flows, now).is_some()
             };
             (0..batch_calls).filter(allows).count()
         };

@@ -12,7 +12,7 @@ use epochwright_api::canonical::Canonicalizer;
 use epochwright_api::checks::{check_key, check_size};
 use epochwright_cluster::overload::Flows;
 use epochwright_engine::actions::is_reserved;
-use epochwright_engine::{Allow, Application, FunctionId, Patience};
+use epochwright_engine::{Allow, Application, FunctionId, Patience, Priority};
 use hyper::StatusCode;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -25,6 +25,7 @@ use crate::slow_checks::{Checks, Verdict};
 use crate::submission::{Calls, Rejection};
 use crate::throttle::{Gate, Throttle};
 use crate::traces::{Parent, Trace};
+use crate::waiting_room::Place;
 
 /// The functions that clients may call.
 pub(crate) struct Catalog {
@@ -55,6 +56,10 @@ impl Catalog {
 
     pub(crate) fn function(&self, id: FunctionId) -> Option<&epochwright_engine::Function> {
         self.application.functions().get(usize::from(id.0))
+    }
+
+    pub(crate) fn functions(&self) -> &[epochwright_engine::Function] {
+        self.application.functions()
     }
 
     pub(crate) fn has_actions(&self) -> bool {
@@ -111,6 +116,9 @@ pub(crate) struct Validator<'a> {
     /// When the application last checked arguments, which is all that can take long.
     now: Instant,
     pub(crate) caller: &'a Caller,
+    priority: Priority,
+    /// The place that the last call gave up to pass the gate, until that call is added.
+    place: Option<Place>,
     canonicalizer: Canonicalizer,
     /// The bytes that writing out numbers has added to this request.
     growth: usize,
@@ -132,6 +140,8 @@ impl<'a> Validator<'a> {
             gate,
             now,
             caller,
+            priority: caller.priority(),
+            place: None,
             canonicalizer,
             growth: 0,
             patience,
@@ -174,6 +184,7 @@ impl<'a> Validator<'a> {
         let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments, parent } =
             *call;
         let finished = self.finished.take();
+        self.place = self.place.filter(|_| finished.is_some());
         check_id(id)?;
         if finished.is_none() {
             self.caller.spend(key.len() + arguments.len())?;
@@ -183,9 +194,13 @@ impl<'a> Validator<'a> {
         check_key(key)?;
         let function = self.catalog.find(entity, name);
         let flows = Flows::of(entity, key, name).of_client(self.caller.client());
-        let is_throttled = function.is_ok() && !is_read && finished.is_none();
-        if is_throttled && !self.gate.allows(flows, self.now) {
-            return Err(Refusal::OVERLOADED);
+        let runs = function.as_ref().ok().copied().filter(|_| !is_read);
+        let flows = runs.map_or(flows, |function| {
+            flows.with_priority(self.catalog.application.priority(function).with(self.priority))
+        });
+        if let Some(function) = runs.filter(|_| finished.is_none()) {
+            self.place =
+                self.gate.pass((id, function), flows, self.now).ok_or(Refusal::THROTTLED)?.0;
         }
         if self.growth > limits::BATCH_BYTES {
             return Err(Refusal::OVERLOADED);
@@ -224,6 +239,9 @@ impl<'a> Validator<'a> {
                 }
             }
         })?;
+        if let Some(place) = self.place.take() {
+            calls.place_last(place);
+        }
         calls.trace_last(|| Trace::begin(parent, call));
         Ok(())
     }

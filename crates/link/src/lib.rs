@@ -42,7 +42,7 @@ pub use greeting::{FOLDER_VARIABLE, PROTOCOL};
 pub use issue::IssueArgs;
 pub use links::{Acceptor, Links};
 pub use listen::{grow_file_table, when_port_is_free};
-pub use named_tokens::{Grant, NamedTokenArgs, NamedTokens};
+pub use named_tokens::{Grant, NamedTokenArgs, NamedTokens, TokenPriority};
 pub use names::resolve;
 pub use outages::Attempt;
 pub use polled::PolledLink;

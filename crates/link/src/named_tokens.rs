@@ -33,10 +33,25 @@ pub struct Grant {
     /// Allow status, metrics and the console's data
     #[arg(long)]
     pub admin: bool,
+    /// Have its calls refused last, or make them give way to all others
+    #[arg(long, value_enum)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub priority: Option<TokenPriority>,
+    /// Its key in the file.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub name: String,
     /// Tells its calls from those of other tokens. All who load the same file give it the same.
     #[arg(skip)]
     #[serde(skip)]
     pub number: u16,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenPriority {
+    Critical,
+    Background,
 }
 
 impl Grant {
@@ -116,7 +131,8 @@ impl Credentials {
     /// There are none while the file cannot be read, since it may hold a revocation.
     pub fn named_tokens(&self) -> anyhow::Result<Reloaded<NamedTokens>> {
         let folder = self.clone();
-        let load = move || numbered(folder.entries()?.into_values());
+        let named = |(name, it): (_, Entry)| Entry { allows: Grant { name, ..it.allows }, ..it };
+        let load = move || numbered(folder.entries()?.into_iter().map(named));
         Reloaded::watch_or(vec![self.file(FILE)], load, |error, is_news| {
             if is_news {
                 tracing::error!("refusing every named token until this is mended: {error:#}");

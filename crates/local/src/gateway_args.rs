@@ -38,11 +38,16 @@ impl GatewayArgs {
 
     /// A client that retries each request for `timeout`. It must be made inside a tokio runtime.
     pub fn client(&self, timeout: Duration) -> anyhow::Result<Client> {
+        self.client_with(Options { timeout, ..Options::default() })
+    }
+
+    /// The token and the certificate in `options` are replaced.
+    pub fn client_with(&self, options: Options) -> anyhow::Result<Client> {
         let (gateways, ca) = match &self.dir {
             None => (self.gateways.clone(), None),
             Some(dir) => Manifest::running(dir).map(|manifest| (manifest.gateways, manifest.ca))?,
         };
         let (token, ca) = (self.token()?, self.ca.clone().or(ca));
-        Ok(Client::with_options(gateways, Options { token, ca, timeout, ..Options::default() })?)
+        Ok(Client::with_options(gateways, Options { token, ca, ..options })?)
     }
 }

@@ -117,7 +117,7 @@ impl VisitMut for InferImpls {
 fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
     let Signature { ident, internal, read_only, marks, parameters, result, returns_result, .. } =
         signature;
-    let name = ident.unraw().to_string();
+    let (name, priority) = (ident.unraw().to_string(), &signature.priority);
     let names = Vec::from_iter(parameters.iter().map(Parameter::name));
     let types = parameters.iter().map(|parameter| declared_or_not(&parameter.owned()));
     let result_type = declared_or_not(result);
@@ -155,6 +155,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
                 const __MARKS: &[::epochwright::glue::Allow] = &[#(#marks),*];
                 __MARKS
             },
+            priority: ::epochwright::glue::Priority::#priority,
             parameters: &[#(#names),*],
             describe: #describe,
             parameter_types: __parameter_types,

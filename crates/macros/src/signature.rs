@@ -19,6 +19,8 @@ pub(crate) struct Signature {
     pub(crate) read_only: bool,
     /// Those of `#[open_to]`.
     pub(crate) marks: Vec<Expr>,
+    /// A variant of the engine's `Priority`.
+    pub(crate) priority: Ident,
     pub(crate) parameters: Vec<Parameter>,
     /// What it returns when it does not abort.
     pub(crate) result: Type,
@@ -31,7 +33,7 @@ pub(crate) struct Parameter {
 }
 
 impl Signature {
-    /// `None` for a plain helper. Removes the method's `#[internal]`, `#[read_only]` and `#[open_to]`.
+    /// `None` for a plain helper. Removes the method's `#[internal]`, `#[read_only]`, `#[open_to]` and `#[priority]`.
     pub(crate) fn take(method: &mut ImplItemFn) -> syn::Result<Option<Self>> {
         let ImplItemFn { attrs, vis, sig, .. } = method;
         let refuse = |at: &dyn ToTokens, message: &str| Err(Error::new_spanned(at, message));
@@ -48,16 +50,31 @@ impl Signature {
         if read_only && sig.receiver().is_some_and(|receiver| receiver.mutability.is_some()) {
             return refuse(&sig.receiver(), "a `#[read_only]` function takes `&self`");
         }
-        let mut marks = Vec::new();
-        for attribute in attrs.extract_if(.., |a| a.path().is_ident("open_to")) {
+        let (mut marks, mut priority) = (Vec::new(), None);
+        let is_for_clients =
+            |it: &mut Attribute| it.path().is_ident("open_to") || it.path().is_ident("priority");
+        for attribute in attrs.extract_if(.., is_for_clients) {
             if internal || !matches!(vis, Visibility::Public(_)) {
                 return refuse(
                     &attribute,
                     "clients can call only a `pub` function that is not internal",
                 );
             }
-            let parse = Punctuated::<Expr, Token![,]>::parse_separated_nonempty;
-            marks.extend(attribute.parse_args_with(parse)?);
+            if attribute.path().is_ident("open_to") {
+                let parse = Punctuated::<Expr, Token![,]>::parse_separated_nonempty;
+                marks.extend(attribute.parse_args_with(parse)?);
+                continue;
+            }
+            priority = match (&*attribute.parse_args::<Ident>()?.to_string(), priority) {
+                ("CRITICAL", None) => Some(parse_quote!(Critical)),
+                ("BACKGROUND", None) => Some(parse_quote!(Background)),
+                _ => {
+                    return refuse(
+                        &attribute,
+                        "a function has one priority: CRITICAL or BACKGROUND",
+                    );
+                }
+            };
         }
         if !internal && !matches!(vis, Visibility::Public(_)) {
             return Ok(None);
@@ -88,6 +105,7 @@ impl Signature {
             internal,
             read_only,
             marks,
+            priority: priority.unwrap_or_else(|| parse_quote!(Normal)),
             parameters: parameters.collect::<syn::Result<_>>()?,
             result,
             returns_result: inner.is_some(),

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use epochwright_client::{Call, Client, Error, Reply};
+use epochwright_client::{Call, Client, Error, Options, Reply};
 use epochwright_local::GatewayArgs;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -65,7 +65,7 @@ pub(crate) enum ClientCommand {
     /// List or cancel the calls that are slow, or that hang or crash workers
     #[command(subcommand)]
     Suspects(Suspects),
-    /// List, cancel, retry or give up jobs
+    /// List, pause, resume, cancel, retry or give up jobs
     #[command(subcommand)]
     Jobs(crate::jobs::Command),
     /// List indexes, or build one again
@@ -187,6 +187,12 @@ impl Cluster {
         self.gateways.client(self.timeout)
     }
 
+    /// One whose calls give way to all others.
+    pub(crate) fn background_client(&self) -> anyhow::Result<Client> {
+        let timeout = self.timeout;
+        self.gateways.client_with(Options { timeout, background: true, ..Options::default() })
+    }
+
     /// Only a running cluster's folder names its gateways.
     pub(crate) async fn client_once_running(&self) -> anyhow::Result<Client> {
         if self.gateways.is_stopped() {
@@ -260,6 +266,16 @@ fn table(status: &Value) -> String {
     }
     let functions = status["functions"].as_array().map_or(&[][..], Vec::as_slice);
     lines.extend([String::new(), crate::function_table::render(functions)]);
+    if let Some(message) = status["overload"]["message"].as_str() {
+        lines.extend([String::new(), message.into()]);
+        let refused = status["overload"]["refused"].as_array().into_iter().flatten();
+        lines.extend(refused.map(|it| {
+            let text = |name| it[name].as_str().filter(|it| !it.is_empty()).unwrap_or("any");
+            let rate = it["per_second"].as_f64().unwrap_or_default().ceil();
+            let [function, token, priority] = ["function", "token", "priority"].map(text);
+            format!("  {rate:>8} a second  function {function}, token {token}, {priority}")
+        }));
+    }
     if let Some(advice) = status["time_standstill"]["message"].as_str() {
         lines.extend([String::new(), advice.into()]);
     }

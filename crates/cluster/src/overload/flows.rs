@@ -2,7 +2,8 @@
 //!
 //! A call belongs to the *flow* of its entity if that entity has a large part of all calls, and
 //! otherwise to the flow of its function. So the calls for a hot key form one flow, whether they
-//! name that entity or reach it inside the transaction. Each [`Client`] has flows of its own.
+//! name that entity or reach it inside the transaction. Each [`Client`] has flows of its own,
+//! and so has each [`Priority`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -11,14 +12,20 @@ use std::time::Duration;
 use epochwright_engine::{Action, Batch};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::Client;
+use super::{Client, Priority};
 
 /// An entity with this part of all calls is a flow of its own.
 const HOT_SHARE: f64 = 0.125;
 
 /// The hash of a function's or an entity's name. It needs no secret, because a client that makes
-/// two names collide could as well have called the other.
+/// two names collide could as well have called the other. Its highest bits are its priority.
 pub type Flow = u32;
+
+const PRIORITY_SHIFT: u32 = Flow::BITS - 2;
+
+pub fn priority_of(flow: Flow) -> Priority {
+    Priority::of_bits(flow >> PRIORITY_SHIFT)
+}
 
 /// Stands for the function of requests that run nothing, such as lookups. They are never shed.
 pub(super) const NO_FLOW: Flow = 0;
@@ -40,7 +47,9 @@ pub struct Flows {
 impl Flows {
     pub fn of(entity: &str, key: &str, function: &str) -> Self {
         let seed = xxh3_64(entity.as_bytes());
-        let hash = |name: &str, seed| xxh3_64_with_seed(name.as_bytes(), seed) as Flow;
+        let hash = |name: &str, seed| {
+            xxh3_64_with_seed(name.as_bytes(), seed) as Flow % (1 << PRIORITY_SHIFT)
+        };
         Self { entity: hash(key, seed), function: hash(function, !seed), client: Client(0) }
     }
 
@@ -50,6 +59,17 @@ impl Flows {
         let mask = Flow::from(self.client.0 ^ client.0);
         Self { entity: self.entity ^ mask, function: self.function ^ mask, client }
     }
+
+    /// The same flows, for calls of this priority.
+    #[must_use]
+    pub fn with_priority(self, priority: Priority) -> Self {
+        let mask = (self.priority().bits() ^ priority.bits()) << PRIORITY_SHIFT;
+        Self { entity: self.entity ^ mask, function: self.function ^ mask, ..self }
+    }
+
+    pub fn priority(self) -> Priority {
+        priority_of(self.function)
+    }
 }
 
 /// A record with requests that no epoch has taken.
@@ -58,7 +78,9 @@ pub struct Waiting {
     /// The whole record.
     pub batch: Batch,
     pub read_at: Duration,
-    pub(super) requests: usize,
+    pub(super) requests: u32,
+    /// How many of the whole record's are background calls.
+    pub(super) background: u32,
     /// Empty until the record is sorted, which happens only if an epoch cannot take all calls.
     pub(super) groups: Vec<Group>,
     /// The calls for the next epoch, each with its flow if it is shed.
@@ -69,7 +91,7 @@ pub struct Waiting {
 #[derive(Clone)]
 pub(super) struct Group {
     pub(super) flow: Flow,
-    /// The same for all clients, as its cost is.
+    /// The same for all clients and priorities, as its cost is.
     pub(super) function: Flow,
     pub(super) client: Client,
     pub(super) calls: VecDeque<Range<usize>>,
@@ -77,8 +99,12 @@ pub(super) struct Group {
 
 impl Waiting {
     pub fn new(batch: Batch, read_at: Duration) -> Self {
-        let requests = batch.requests().count();
-        Self { batch, read_at, requests, groups: Vec::new(), chosen: Vec::new() }
+        let (mut requests, mut background) = (0, 0);
+        for request in batch.requests() {
+            requests += 1;
+            background += u32::from(Priority::of_ticket(request.ticket) == Priority::Background);
+        }
+        Self { batch, read_at, requests, background, groups: Vec::new(), chosen: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -100,7 +126,8 @@ impl Waiting {
         }
         let calls = self.batch.located().map(|(request, bytes)| {
             let flows = match request.action {
-                Action::Run(call) => Flows::of(call.entity, call.key, call.function),
+                Action::Run(call) => Flows::of(call.entity, call.key, call.function)
+                    .with_priority(Priority::of_ticket(request.ticket)),
                 _ => Flows { entity: NO_FLOW, function: NO_FLOW, client: Client(0) },
             };
             (flows.of_client(Client::of_ticket(request.ticket)), bytes)
@@ -109,7 +136,7 @@ impl Waiting {
         let hot = entities.count(&calls);
         for (flows @ Flows { entity, function, client }, bytes) in calls {
             let flow = if hot.contains(&entity) { entity } else { function };
-            let function = flows.of_client(Client(0)).function;
+            let function = flows.of_client(Client(0)).with_priority(Priority::Normal).function;
             groups.entry((flow, function, client)).or_default().push_back(bytes);
         }
         let group = |((flow, function, client), calls)| Group { flow, function, client, calls };
@@ -136,7 +163,7 @@ impl Waiting {
         let mut chosen = std::mem::take(&mut self.chosen);
         chosen.sort_by_key(|(bytes, _)| bytes.start);
         shed.extend((*next..).zip(&chosen).filter_map(|(index, it)| Some((index, it.1?))));
-        (*next, self.requests) = (*next + chosen.len(), self.requests - chosen.len());
+        (*next, self.requests) = (*next + chosen.len(), self.requests - chosen.len() as u32);
         let parts = chosen.chunk_by(|a, b| a.0.end == b.0.start);
         parts.map(|it| self.batch.with_part(it[0].0.start..it[it.len() - 1].0.end)).collect()
     }

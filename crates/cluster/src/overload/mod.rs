@@ -12,6 +12,10 @@
 //! **Fair queueing.** If not all calls fit, [flows](flows) get equal parts of the epoch's time
 //! (Demers et al., 1989). A small flow therefore never waits behind a large one.
 //!
+//! **Priorities** are weights. A critical flow gets the part of many normal ones, and its queue counts
+//! as that much shorter. A background flow is the reverse. Beside other calls it also gets no more than
+//! keeps epochs short.
+//!
 //! **Growth.** Each record reports its gateway's [`Trend`]. While a backlog is growing, calls that
 //! are already late give way to the others, so the calls that do run are quick. This is close to
 //! adaptive LIFO (Maurer, 2015). When the growth stops, the oldest calls go first again. The oldest
@@ -37,9 +41,9 @@ mod usage;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use epochwright_engine::Client;
 use epochwright_engine::{Batch, Trend};
-pub use flows::{Flow, Flows, Waiting};
+pub use epochwright_engine::{Client, Priority};
+pub use flows::{Flow, Flows, Waiting, priority_of};
 use flows::{HotEntities, NO_FLOW};
 pub use size::EpochSizer;
 pub use usage::Usage;
@@ -69,7 +73,7 @@ pub struct Scheduler {
     /// The calls that gateways have reported as throttled since the last epoch.
     throttled: u64,
     hot_entities: HotEntities,
-    /// A moving average of the work that each flow with a high rate left in the queue.
+    /// A moving average of the work that each flow with a high rate left in the queue, divided by its weight.
     backlogs: BTreeMap<Flow, f64>,
     /// The flows that left the most.
     heavy: Vec<Flow>,
@@ -130,14 +134,18 @@ impl Scheduler {
         let missed = std::mem::take(&mut self.missed_epochs).min(SAVED_EPOCHS);
         let part = f64::from(1 + missed) / shards;
         let quota = sizer.quota(false) * part;
-        let fits = queue.iter().map(|record| record.requests).sum::<usize>() as f64 <= quota
+        let background = queue.iter().map(|record| u64::from(record.background)).sum::<u64>();
+        let background_quota = sizer.background_quota(now) * part;
+        let fits = queue.iter().map(|record| f64::from(record.requests)).sum::<f64>() <= quota
+            && (background == 0 || background_quota.is_infinite())
             && queue.iter().map(|record| record.batch.bytes()).sum::<usize>() <= max_bytes
             && !queue.iter().any(|record| record.is_sorted());
 
         let mut selection = Selection::default();
         if fits && !sizer.has_overloaded_flow() {
             (self.backlogs, self.heavy) = Default::default();
-            usage.started += queue.iter().map(|record| record.requests as u64).sum::<u64>();
+            usage.started += queue.iter().map(|record| u64::from(record.requests)).sum::<u64>();
+            usage.background += background;
             selection.parts.extend(queue.iter_mut().map(|record| vec![record.take_all()]));
         } else {
             queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities));
@@ -147,7 +155,8 @@ impl Scheduler {
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
             let gives_way = now < self.growing_until.max(self.shedding_until);
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
-            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer, now);
+            let quotas = [quota, limit, sizer.usual_quota() * part, background_quota];
+            self.share_out(queue, late, quotas, sizer, now);
             self.choose(queue, late, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
@@ -162,14 +171,14 @@ impl Scheduler {
         selection
     }
 
-    /// Divides `quota` among the flows by max-min fairness. The longest queue gets at most `limit`,
-    /// or what the others leave of `usual` if that is more.
+    /// Divides `quota` among the flows by weighted max-min fairness. The longest queue gets at most `limit`,
+    /// or what the others leave of `usual` if that is more. Background flows together get at most `background`.
     /// The heavy flows' calls in the first `late` records get only what all others leave.
     fn share_out(
         &mut self,
         queue: &[&mut Waiting],
         late: usize,
-        [mut quota, limit, usual]: [f64; 3],
+        [quota, limit, usual, background]: [f64; 4],
         sizer: &EpochSizer,
         now: Duration,
     ) {
@@ -195,24 +204,41 @@ impl Scheduler {
         }
         let others: f64 = flows.iter().filter(|it| *it.0 != longest).map(|it| it.1[1]).sum();
         let limit = limit.max(usual - others);
+        let in_background = flows.keys().filter(|it| priority_of(**it) == Priority::Background);
+        let background = background / in_background.count().max(1) as f64;
+        let most = |flow: Flow| match priority_of(flow) {
+            Priority::Background if flow == longest => background.min(limit),
+            Priority::Background => background,
+            Priority::Normal if flow == longest => limit,
+            Priority::Normal | Priority::Critical => f64::MAX,
+        };
+        let mut left = quota;
         for round in 0..2 {
             let mut wants = Vec::from_iter(flows.iter_mut().map(|(flow, it)| {
-                (it[round].min(if *flow == longest { limit } else { f64::MAX }) - it[2], &mut it[2])
+                (it[round].min(most(*flow)) - it[2], priority_of(*flow).weight(), &mut it[2])
             }));
-            wants.sort_by(|a, b| b.0.total_cmp(&a.0));
-            while let Some((wanted, share)) = wants.pop() {
-                let more = wanted.min(quota / (wants.len() + 1) as f64);
-                (*share, quota) = (*share + more, quota - more);
+            wants.sort_by(|a, b| (b.0 / b.1).total_cmp(&(a.0 / a.1)));
+            let mut weights: f64 = wants.iter().map(|it| it.1).sum();
+            while let Some((wanted, weight, share)) = wants.pop() {
+                let more = wanted.min(left * weight / weights);
+                (*share, left, weights) = (*share + more, left - more, weights - weight);
             }
         }
+        // A flow that has to give way has a low rate for that reason alone.
+        let critical = flows.iter().filter(|it| priority_of(*it.0) == Priority::Critical);
+        let gives_way = match critical.map(|it| it.1[2]).sum::<f64>() > quota / 2.0 {
+            true => Priority::Normal,
+            false => Priority::Background,
+        };
 
         let earlier = std::mem::take(&mut self.shares);
         self.backlogs.values_mut().for_each(|backlog| *backlog *= size::KEPT);
         for (flow, [_, all, share]) in flows {
             let debt = earlier.get(&flow).map_or(0.0, |left| (-left).clamp(0.0, max_debt));
             self.shares.insert(flow, if share < all - 1e-6 { share - debt } else { f64::MAX });
-            if counted.contains(&flow) {
-                *self.backlogs.entry(flow).or_default() += all - share;
+            let priority = priority_of(flow);
+            if counted.contains(&flow) || priority <= gives_way {
+                *self.backlogs.entry(flow).or_default() += (all - share) / priority.weight();
             }
         }
         self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-6);
@@ -255,6 +281,9 @@ impl Scheduler {
                 let calls = group.calls.len().min((*share / weight).ceil() as usize);
                 *share -= calls as f64 * weight;
                 usage.started += calls as u64;
+                if priority_of(group.flow) == Priority::Background {
+                    usage.background += calls as u64;
+                }
                 *usage.chosen.entry((group.function, group.client)).or_default() += calls as u64;
                 if longest != NO_FLOW && group.flow != longest && group.function != NO_FLOW {
                     usage.other_calls += calls as u64;

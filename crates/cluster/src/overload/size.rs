@@ -31,6 +31,9 @@ const MAX_RUNS: f64 = 8.0;
 /// So it takes this many other calls for each that the flood loses.
 const MIN_OTHER_CALLS: f64 = 1.0 / 5000.0;
 
+/// Beside other calls, background calls get as much of an epoch as it spends waiting, and at least this.
+const MIN_BACKGROUND_WORK: Duration = Duration::from_millis(2);
+
 /// Every worker has one, and all of them hear the same [`Usage`].
 #[derive(Default)]
 pub struct EpochSizer {
@@ -73,6 +76,8 @@ pub struct EpochSizer {
     /// The part of its time that the cluster has lately worked, or did before a flow was overloaded.
     busy: f64,
     heavy_flows: usize,
+    /// When a hold has passed since the last call that was not in the background.
+    foreground_until: Duration,
 }
 
 impl EpochSizer {
@@ -100,6 +105,9 @@ impl EpochSizer {
         let gap = if self.deferred + usage.queued > 0 { idle } else { Duration::ZERO };
         self.backlogged_shards = usage.backlogged_shards.max(1).into();
         (self.last_epoch, self.deferred) = (took, deferred);
+        if usage.started > usage.background {
+            self.foreground_until = now + self.tuning.hold;
+        }
 
         if let Some((rate, wait)) = usage.expected.filter(|_| !self.has_experience) {
             (self.rate, self.last_rate, self.wait) = (rate as f64, rate as f64, wait.as_secs_f64());
@@ -210,6 +218,19 @@ impl EpochSizer {
         let in_progress = (self.rate * work).max(if has_overloaded_flow { 1.0 } else { MIN_CALLS });
         // Deferred calls may be waiting for the store, so they do not keep all others out.
         (in_progress - self.deferred as f64).max(in_progress / 4.0).min(1e9)
+    }
+
+    /// Whether there have lately been calls that background work would delay.
+    pub(crate) fn has_foreground(&self, now: Duration) -> bool {
+        now < self.foreground_until
+    }
+
+    /// The most of the quota that background calls may use. It has no bound while they delay nobody.
+    pub(super) fn background_quota(&self, now: Duration) -> f64 {
+        match self.has_foreground(now) {
+            true => self.rate * self.wait.max(MIN_BACKGROUND_WORK.as_secs_f64()),
+            false => f64::INFINITY,
+        }
     }
 
     /// Whether one flow is offered several times what it gets, and enough other calls gain by holding it back.

@@ -21,6 +21,8 @@ pub struct Usage {
     pub(super) deferred: [u64; 2],
     /// The new calls that it ran, and the timers that it started.
     pub(crate) started: u64,
+    /// Those of them that are background calls or timers.
+    pub(crate) background: u64,
     /// Those of them that passed another flow's longer queue.
     pub(super) other_calls: u64,
     /// The calls that it left in the readers' queues, and in how many shards.
@@ -59,10 +61,17 @@ impl Usage {
 
     /// Adds the calls that the epoch leaves in one shard's queue. Returns whether there are any.
     pub(super) fn add_queue<'a>(&mut self, queue: impl Iterator<Item = &'a Waiting>) -> bool {
-        let calls: u64 = queue.map(|record| record.requests as u64).sum();
+        let calls: u64 = queue.map(|record| u64::from(record.requests)).sum();
         self.queued += calls;
         self.backlogged_shards += u16::from(calls > 0);
         calls > 0
+    }
+
+    /// About how much of the busiest worker's time was for background calls and timers, if its runs of
+    /// calls took `call_time`.
+    pub(crate) fn background_work(&self, call_time: Duration) -> Duration {
+        let share = self.background as f64 / self.started.max(1) as f64;
+        self.work.saturating_sub(call_time).mul_f64(share)
     }
 
     /// What a cut tells the coordinators of it. An epoch without calls tells nothing.
@@ -89,6 +98,7 @@ impl Usage {
         self.deferred = self.deferred.max(other.deferred);
         self.expected = self.expected.max(other.expected);
         self.started += other.started;
+        self.background += other.background;
         self.queued += other.queued;
         self.backlogged_shards += other.backlogged_shards;
         self.other_calls += other.other_calls;

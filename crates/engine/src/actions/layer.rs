@@ -372,6 +372,13 @@ impl Application for Layer {
         }
     }
 
+    fn priority(&self, function: FunctionId) -> crate::Priority {
+        match self.kind(function) {
+            Kind::Own => self.inner.priority(function),
+            _ => crate::Priority::Normal,
+        }
+    }
+
     fn schema(&self) -> &[TypeSchema] {
         &self.schema
     }

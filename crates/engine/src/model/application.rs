@@ -60,6 +60,11 @@ pub trait Application: Send + Sync {
         &[]
     }
 
+    /// That of a client's call which names this function.
+    fn priority(&self, _function: FunctionId) -> crate::Priority {
+        crate::Priority::Normal
+    }
+
     /// Its types and fields, and those that it drops. A type that is left out is stored under its
     /// own name, and no upgrade checks it.
     fn schema(&self) -> &[TypeSchema] {

@@ -29,6 +29,7 @@ pub(crate) mod map;
 pub(crate) mod monitor;
 pub(crate) mod placement;
 pub(crate) mod prefetch;
+pub(crate) mod priority;
 pub(crate) mod quarantine;
 pub(crate) mod reply;
 pub(crate) mod request;

@@ -73,17 +73,19 @@ impl Console {
     }
 
     /// Returns the overview as JSON.
-    pub(crate) async fn overview(&self, control: &watch::Receiver<ControlLog>) -> Bytes {
+    pub(crate) async fn overview(
+        &self,
+        control: &watch::Receiver<ControlLog>,
+        status: impl FnOnce() -> Status,
+    ) -> Bytes {
         let mut latest = self.latest.lock().await;
         if let Some((_, text)) =
             latest.as_ref().filter(|(at, _)| at.elapsed() < TUNING.http.console_cache)
         {
             return text.clone();
         }
-        let (status, members) = {
-            let control = control.borrow();
-            (Status::of(&control), control.home().map(|view| view.members.clone()))
-        };
+        let status = status();
+        let members = control.borrow().home().map(|view| view.members.clone());
         let members =
             join_all(members.into_iter().flatten().map(|Member { name, address, .. }| async {
                 let worker_stats =

@@ -93,6 +93,15 @@ function showHottest(members) {
   fill(byId("hottest"), rows, "No entity stands out.");
 }
 
+function showOverload(overload) {
+  byId("overload").hidden = !overload;
+  if (!overload) return;
+  byId("overload-message").textContent = overload.message;
+  const titles = ["Function", "Token", "Priority", "Refused a second"].map((title) => element("th", {}, title));
+  const rows = overload.refused.map((it) => [it.function || "any", it.token, it.priority, count(Math.ceil(it.per_second))]);
+  fill(byId("refused"), rows.length ? [titles, ...rows] : [], "None is refused.");
+}
+
 function showRecoveries(recent) {
   const rows = recent.slice(0, 5).map(({ view, ago, left, joined, rollback, load, replay }) => {
     const changes = [...left.map((name) => `${name} left`), ...joined.map((name) => `${name} joined`)];
@@ -124,7 +133,9 @@ function show(status, members, buckets) {
   else if (!members.length || time - advanced > STALLED_MS) showHealth("Nothing is committing", true);
   else if (status.time_standstill) showHealth("The cluster's time stands still", true);
   else if (departed.length) showHealth(`Running on ${members.length} workers, without ${departed.join(", ")}`, true);
+  else if (status.overload) showHealth(status.overload.refused.length ? "Overloaded" : "Calls are waiting", true);
   else showHealth(`Running on ${members.length} workers`, false);
+  showOverload(status.overload);
   Object.assign(byId("standstill"), { hidden: !status.time_standstill, textContent: status.time_standstill?.message });
 
   const figure = (id, value, format) => (byId(id).textContent = Number.isFinite(value) ? format(value) : "–");

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use epochwright_cluster::overload::Client;
 use epochwright_link::{
     Acceptor, Grant, Insecure, NamedTokens, Reloaded, SecurityArgs, TokenArgs, Tokens,
 };
@@ -207,6 +208,22 @@ impl Access {
             named.as_ref().is_none_or(|(hash, tokens)| {
                 tokens.get().get(hash).is_some_and(|grant| allows(grant))
             })
+        }
+    }
+
+    /// What operators know a [client](Caller::client) as. The parentheses keep these apart from names.
+    pub(super) fn name_of(&self, client: Client) -> String {
+        let named = || {
+            let tokens = self.named_tokens.as_ref()?.get();
+            tokens.values().find(|grant| grant.number == client.0).map(|grant| grant.name.clone())
+        };
+        match client {
+            Client(0) => "(none)".into(),
+            Client::USERS => "(users)".into(),
+            Client::ANONYMOUS => "(anonymous)".into(),
+            Client(..=Grant::MAX_NUMBER) => named().unwrap_or_else(|| "(revoked)".into()),
+            Client(number) if number % 2 == 1 => "(call)".into(),
+            Client(_) => "(admin)".into(),
         }
     }
 

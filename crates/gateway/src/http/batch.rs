@@ -72,12 +72,12 @@ impl Frontend {
                 self.validate_some(&mut rest, parent, &mut validator, &mut client, &mut overloaded);
             let fits = account.bytes.may_take(body.bytes.len(), TUNING.backlog.bytes);
             let calls = Submission::new(calls, client, &mut admitted, account);
-            self.submit_some(false, fits, calls, account, received).await;
+            self.submit_some(false, fits, calls, (caller, account), received).await;
             if reads.len() > 0 {
                 let client = ReplyWriter::new(sender.clone(), unread);
                 let fits = fits && takes_reads;
                 let reads = Submission::new(reads, client, &mut admitted, account);
-                self.submit_some(true, fits, reads, account, received).await;
+                self.submit_some(true, fits, reads, (caller, account), received).await;
             }
             unparsed.set(admitted.amount());
             if !rest.is_empty() {
@@ -86,7 +86,7 @@ impl Frontend {
                 validator.resume();
                 // Rejections can be far larger than their lines.
                 if !unread.may_grow(0, TUNING.backlog.unread_bytes) {
-                    return Err(Refusal::OVERLOADED);
+                    return Err(Refusal::UNREAD);
                 }
             }
         }
@@ -96,7 +96,7 @@ impl Frontend {
         if count > 1 && overloaded == count {
             // The metrics have counted each line already.
             let mut text = Vec::new();
-            return Ok(whole(Refusal::OVERLOADED.write(None, &mut text), JSON, text));
+            return Ok(whole(Refusal::THROTTLED.write(None, &mut text), JSON, text));
         }
         Ok(match chunks.next().await {
             None if count == 0 => whole(StatusCode::OK, NDJSON, ""),
@@ -107,7 +107,7 @@ impl Frontend {
     }
 
     /// Validates up to one submission's worth of lines from the start of `lines`, and answers the
-    /// invalid ones. Returns the calls and the reads, and adds those that it had no room for to `overloaded`.
+    /// invalid ones. Returns the calls and the reads, and adds those that are throttled to `overloaded`.
     fn validate_some(
         &self,
         lines: &mut &[&[u8]],
@@ -120,7 +120,7 @@ impl Frontend {
         let bytes: usize = lines[..most].iter().map(|line| line.len()).sum();
         let mut calls = Calls::with_capacity(most, bytes.min(TUNING.append.submission_bytes));
         let (mut reads, mut read) = (Calls::default(), 0);
-        let end = validator.now() + TUNING.append.submission_time;
+        let (caller, end) = (validator.caller, validator.now() + TUNING.append.submission_time);
         while read < TUNING.append.submission_bytes
             && validator.now() < end
             && !calls.is_full()
@@ -133,7 +133,8 @@ impl Frontend {
                     // These come in crowds.
                     client.expect(lines.len().min(most));
                 }
-                *overloaded += usize::from(refusal == Refusal::OVERLOADED);
+                *overloaded += usize::from(refusal == Refusal::THROTTLED);
+                self.count_refusal(caller, &refusal, 1);
                 client.write(0, &self.metrics, |out| refusal.write(id, out));
             };
             match Line::parse(line) {
@@ -158,7 +159,7 @@ impl Frontend {
         are_reads: bool,
         fits: bool,
         mut submission: Submission,
-        account: &Account,
+        (caller, account): (&Caller, &Account),
         received: Instant,
     ) {
         if submission.calls.len() == 0 {
@@ -171,6 +172,7 @@ impl Frontend {
             // Sending fails only if the gateway is stopping. The response is then cut off.
             let _ = to.send(submission).await;
         } else {
+            self.count_refusal(caller, &Refusal::OVERLOADED, submission.calls.len());
             submission.refuse(&Refusal::OVERLOADED, &self.metrics);
         }
     }

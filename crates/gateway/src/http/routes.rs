@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::io;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use epochwright_engine::{Allow, indexes};
 use futures::StreamExt;
@@ -24,11 +25,13 @@ use crate::backpressure::{Token, is_nearly};
 use crate::caller::Caller;
 use crate::control::Status;
 use crate::outcome::Refusal;
+use crate::refusals::Names;
 use crate::traces::Parent;
 use crate::tuning::TUNING;
 use crate::validate::{Unchecked, Validator, check_id, make_id, utf8};
 use crate::{console, limits, metrics};
 
+const PRIORITY: HeaderName = HeaderName::from_static("epochwright-priority");
 const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 
 #[derive(Clone, Copy)]
@@ -192,10 +195,12 @@ impl Handler for Frontend {
             _ => None,
         };
         let route = if open.has_room() { route } else { Err(Refusal::OVERLOADED) };
-        let refusal = match self.attempt(caller, route, &head, id.as_deref(), &mut body).await {
+        let refusal = match self.attempt(&caller, route, &head, id.as_deref(), &mut body).await {
             Ok(response) => return response,
             Err(refusal) => refusal,
         };
+
+        caller.iter().for_each(|caller| self.count_refusal(caller, &refusal, 1));
 
         // HTTP/2 can refuse a body without breaking the connection, and a stranger's is worth no memory.
         if head.version != Version::HTTP_2 || !is_stranger {
@@ -215,13 +220,13 @@ impl Handler for Frontend {
 impl Frontend {
     async fn attempt(
         &self,
-        caller: Result<Caller, Refusal>,
+        caller: &Result<Caller, Refusal>,
         route: Result<Route<'_>, Refusal>,
         head: &Parts,
         id: Option<&str>,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
-        let (caller, route) = (&caller?, route?);
+        let (caller, route) = (caller.as_ref().map_err(Refusal::clone)?, route?);
         let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
         if method != route.method() {
             let message = format!("this path takes {}, not {method}", route.method());
@@ -229,8 +234,12 @@ impl Frontend {
         }
         let id = || id.ok_or_else(|| Refusal::bad_request(UNREADABLE_ID));
         let reply = |(status, line): Reply| whole(status, JSON, line);
+        let refusals = &self.backpressure.throttle.refusals;
         let replicas = || self.events.log.get().map(|log| log.replicas()).unwrap_or_default();
-        let status = || Status::of(&self.control.borrow()).with_log(replicas());
+        let status = || {
+            let overload = self.with_names(|names| refusals.overload(names, Instant::now()));
+            Status::of(&self.control.borrow()).with_log(replicas()).with_overload(overload)
+        };
         let query = head.uri.query().unwrap_or_default();
         Ok(match route {
             Route::Call(path, is_read) => {
@@ -301,9 +310,11 @@ impl Frontend {
                 whole(StatusCode::OK, JSON, text)
             }
             Route::OpenApi => whole(StatusCode::OK, JSON, self.openapi.clone()),
-            Route::Overview => {
-                whole(StatusCode::OK, JSON, Box::pin(self.console.overview(&self.control)).await)
-            }
+            Route::Overview => whole(
+                StatusCode::OK,
+                JSON,
+                Box::pin(self.console.overview(&self.control, status)).await,
+            ),
             Route::Latency => whole(StatusCode::OK, JSON, self.metrics.stages.json().to_string()),
             Route::File(kind, text) => {
                 let mut response = whole(StatusCode::OK, kind, text);
@@ -316,6 +327,7 @@ impl Frontend {
                     &self.backpressure,
                     &self.events,
                     &status(),
+                    self.with_names(|names| refusals.totals(names)),
                     self.access.public.as_deref(),
                 );
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)
@@ -361,7 +373,30 @@ impl Frontend {
         if caller.is_public() {
             self.known_marks.check()?;
         }
-        self.access.check_again(head, caller)
+        let is_background = match head.headers.get(PRIORITY) {
+            Some(priority) if priority != "background" => {
+                return Err(Refusal::bad_request(
+                    "`Epochwright-Priority` can only be `background`",
+                ));
+            }
+            priority => priority.is_some(),
+        };
+        Ok(Caller { is_background, ..self.access.check_again(head, caller)? })
+    }
+
+    /// Counts attempts that the gateway has no room for. The throttle counts its own refusals.
+    pub(super) fn count_refusal(&self, caller: &Caller, refusal: &Refusal, attempts: usize) {
+        if refusal.is_for_lack_of_room() {
+            self.backpressure.throttle.refusals.count(
+                caller.as_refused(),
+                attempts,
+                Duration::ZERO,
+            );
+        }
+    }
+
+    fn with_names<T>(&self, make: impl FnOnce(&Names) -> T) -> T {
+        make(&Names { functions: self.catalog.functions(), token: &|it| self.access.name_of(it) })
     }
 
     /// A read whose reply is the same for everyone, so that caches may keep it.

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::overload::{Flow, Flows, Tuning};
+use epochwright_cluster::overload::{Flow, Flows, Tuning, priority_of};
 use epochwright_engine::{Answer, Reply, Trend};
 
 use super::{InFlight, Pending, Stage, TICKETS_EACH};
@@ -133,6 +133,11 @@ struct FlowQueue {
     is_large: bool,
 }
 
+/// A queue counts as shorter the higher its priority is.
+fn length((flow, queue): &(&Flow, &FlowQueue)) -> u64 {
+    (queue.bytes as f64 / priority_of(**flow).weight()) as u64
+}
+
 impl Queue {
     pub(super) fn new() -> Self {
         Self { credit: IDLE_CREDIT, ..Self::default() }
@@ -150,7 +155,7 @@ impl Queue {
     }
 
     fn longest(&self) -> Option<Flow> {
-        self.flows.iter().max_by_key(|(_, queue)| queue.bytes).map(|(flow, _)| *flow)
+        self.flows.iter().max_by_key(length).map(|(flow, _)| *flow)
     }
 
     pub(super) fn push(&mut self, number: u64, pending: &mut Pending) {
@@ -168,7 +173,7 @@ impl Queue {
         if self.flows.len() == 1 && self.held().is_some() {
             return None;
         }
-        let (&flow, queue) = self.flows.iter().min_by_key(|(_, queue)| queue.bytes)?;
+        let (&flow, queue) = self.flows.iter().min_by_key(length)?;
         let mut numbers = queue.sizes.keys();
         let number = *if trend == Trend::Steady { numbers.next() } else { numbers.next_back() }?;
         self.remove(number, flow);

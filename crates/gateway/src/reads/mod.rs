@@ -28,6 +28,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use self::changes::Changes;
 use self::readers::Readers;
 use self::workers::Workers;
+use crate::backpressure::Backpressure;
 use crate::held::{Held, ReplyFrame};
 use crate::in_flight::large_part;
 use crate::links::LinkEvent;
@@ -41,6 +42,7 @@ use crate::watches::{Command, Publisher};
 pub(crate) struct Reads {
     pub(crate) application: Arc<dyn Application>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) backpressure: Arc<Backpressure>,
     pub(crate) workers: Links,
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) log: Arc<OnceLock<Arc<dyn Log>>>,
@@ -78,7 +80,11 @@ impl Reads {
             began: Instant::now(),
             shared: SharedReads::new(rand::random(), TUNING.replies.deadline),
             workers: Workers::new(self.workers.clone(), sender),
-            readers: Readers::new(self.metrics.clone(), self.known_marks.clone()),
+            readers: Readers::new(
+                self.metrics.clone(),
+                self.backpressure.clone(),
+                self.known_marks.clone(),
+            ),
             changes: None,
             reads: self,
         };

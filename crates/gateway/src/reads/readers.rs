@@ -7,10 +7,12 @@ use std::time::Instant;
 use epochwright_cluster::shared_reads::ReaderId;
 use epochwright_engine::Answer;
 
+use crate::backpressure::Backpressure;
 use crate::in_flight::{TICKETS_EACH, large_part};
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, Unlabelled, for_public, write_answer};
 use crate::public::KnownMarks;
+use crate::refusals::Refused;
 use crate::submission::Submission;
 use crate::tuning::TUNING;
 
@@ -22,6 +24,7 @@ struct Pending {
 
 pub(super) struct Readers {
     metrics: Arc<Metrics>,
+    backpressure: Arc<Backpressure>,
     known_marks: KnownMarks,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
@@ -30,9 +33,14 @@ pub(super) struct Readers {
 }
 
 impl Readers {
-    pub(super) fn new(metrics: Arc<Metrics>, known_marks: KnownMarks) -> Self {
+    pub(super) fn new(
+        metrics: Arc<Metrics>,
+        backpressure: Arc<Backpressure>,
+        known_marks: KnownMarks,
+    ) -> Self {
         Self {
             metrics,
+            backpressure,
             known_marks,
             pending: BTreeMap::new(),
             next_number: 0,
@@ -74,6 +82,10 @@ impl Readers {
         let Some((label, flows, _, tag)) = calls.answer(index) else { return };
         if let Some(function) = function {
             metrics.functions.record(function, label, &answer, now - *received);
+        }
+        if answer == Answer::Shed {
+            let whose = Refused { function, client: flows.client, priority: flows.priority() };
+            self.backpressure.throttle.refusals.count(whose, 1, now - *received);
         }
         if !client.has_lines() {
             client.expect(pending.unanswered);

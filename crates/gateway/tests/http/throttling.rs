@@ -2,6 +2,7 @@
 
 use crate::client::{Client, eventually, line, summary};
 use crate::cluster::Cluster;
+use crate::unread::heavy_and_light;
 
 #[tokio::test]
 async fn a_flow_that_a_worker_sheds_is_kept_from_the_log_and_no_other_is() {
@@ -36,4 +37,34 @@ async fn a_batch_whose_calls_are_all_throttled_is_refused_with_one_line() {
         whole.peek().is_some() && whole.all(|it| it.summary() == "503 retry overloaded")
     };
     eventually(is_refused_whole).await;
+}
+
+#[tokio::test]
+async fn refusals_show_in_the_metrics_and_in_the_status_unless_they_are_in_the_background() {
+    let cluster = Cluster::default();
+    let client = Client::new(cluster.start_gateway(heavy_and_light()).await);
+    cluster.replace_worker().await;
+    let token = ("authorization", &b"Bearer light"[..]);
+    let get = async |path| client.send("GET", path, &[token], "").await;
+    let shed = async |priority: &[u8]| {
+        let headers = [token, ("epochwright-priority", priority)];
+        let headers = &headers[..1 + usize::from(!priority.is_empty())];
+        client.send("POST", "/v1/call/echo/shed/say", headers, "").await.summary()
+    };
+    assert_eq!(shed(b"critical").await, "400 rejected bad_request");
+
+    assert!(shed(b"background").await.starts_with("503"));
+    let series =
+        r#"refused_attempts_total{function="echo.say",token="(admin)",priority="background"} 1"#;
+    assert!(get("/metrics").await.text.contains(series));
+    assert_eq!(get("/v1/status").await.json().get("overload"), None);
+
+    eventually(async || {
+        assert!(shed(b"").await.starts_with("503"));
+        let refused = &get("/v1/status").await.json()["overload"]["refused"][0];
+        [&refused["function"], &refused["token"], &refused["priority"]]
+            == ["echo.say", "(admin)", "normal"]
+    })
+    .await;
+    eventually(async || get("/v1/status").await.json().get("overload").is_none()).await;
 }

@@ -116,6 +116,7 @@ impl Admission {
         let (now, functions) = (cx.now.elapsed, cx.engine.application().functions());
         usage.add_epoch(took, [self.deferred, report.deferred], &report.stats.costs, functions);
         usage.started += report.stats.timers.started;
+        usage.background += report.stats.timers.started;
         size.epoch_finished(status.usage(), took, report.deferred, now);
         self.deferred = report.deferred;
     }

@@ -20,13 +20,22 @@ const MAX_LATE_TIMER_FACTOR: f64 = 3.0;
 /// The most in one epoch. One call may take as long.
 const MAX_LATE_TIMER_BUDGET: Duration = Duration::from_secs(2);
 
+/// The engine knows only what a timer's own run costs. With its visits to other workers and its misses of the
+/// cache, it may take up to this many times as long.
+const MAX_HIDDEN_COST: f64 = 16.0;
+/// Timers must run within 30 s. Once they are later than the first of these, that cost counts only as far as all
+/// that are pending could still run by the second.
+const DEADLINE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(26));
+
 pub(crate) struct TimerBudget {
     /// When an epoch could start the next timer.
     pub(crate) due: Wake,
-    /// The time that the next epoch gives to timers.
-    pub(crate) time: Duration,
+    /// The time that timers may take in the next epoch.
+    time: Duration,
     /// What it gives them beyond that, because they are late.
-    pub(crate) late_time: Duration,
+    late_time: Duration,
+    /// How many times longer they have lately taken than the engine expected.
+    hidden_cost: f64,
     /// How late the timers that finished most recently were, while more are due.
     lateness: Duration,
     last_finish: Duration,
@@ -35,7 +44,33 @@ pub(crate) struct TimerBudget {
 impl TimerBudget {
     pub(crate) fn new(due: Wake, now: Duration) -> Self {
         let (late_time, lateness) = Default::default();
-        Self { due, time: MIN_TIMER_BUDGET, late_time, lateness, last_finish: now }
+        Self {
+            due,
+            time: MIN_TIMER_BUDGET,
+            late_time,
+            hidden_cost: 1.0,
+            lateness,
+            last_finish: now,
+        }
+    }
+
+    /// The usual time and the late time for the next epoch, in the engine's own measure.
+    pub(crate) fn for_engine(&self) -> [Duration; 2] {
+        [self.time, self.late_time].map(|time| time.div_f64(self.hidden_cost))
+    }
+
+    /// Takes the busiest worker's time on an epoch's background work, or `None` if that delays no calls.
+    /// Call it before [`Self::epoch_finished`].
+    pub(crate) fn note_work(&mut self, work: Option<Duration>, stats: &TimerStats, now: Duration) {
+        let mut excess = work.map_or(0.0, |it| it.div_duration_f64(self.time + self.late_time));
+        if self.lateness > DEADLINE.0 {
+            let left = DEADLINE.1.saturating_sub(self.lateness);
+            let epochs = left.div_duration_f64(now - self.last_finish);
+            excess = excess.min(epochs * stats.lateness.len() as f64 / stats.pending as f64);
+        }
+        // The report is two epochs old, so larger corrections would overshoot.
+        self.hidden_cost =
+            (self.hidden_cost * excess.clamp(0.5, 2.0).powf(0.25)).clamp(1.0, MAX_HIDDEN_COST);
     }
 
     /// The later timers are, the more they get for each second that calls take. `call_time` is that of
@@ -106,6 +141,26 @@ mod tests {
             [0, 0],
             "the old ones are blocked"
         );
+    }
+
+    #[test]
+    fn timers_that_cost_more_than_the_engine_knows_keep_to_their_time_unless_they_would_be_late() {
+        // Each takes 10 µs where the engine expects 2, and an epoch has 2 ms besides.
+        let millis_taken = |pending, delays_calls: bool| {
+            let (mut budget, mut taken) =
+                (TimerBudget::new(None, Duration::ZERO), [Duration::ZERO; 2]);
+            budget.lateness = Duration::from_secs(1);
+            for _ in 0..500 {
+                let lateness = vec![budget.lateness; taken[1].as_micros() as usize / 10];
+                let stats = TimerStats { pending, lateness, ..TimerStats::default() };
+                let now = taken[1] + Duration::from_millis(2);
+                budget.note_work(delays_calls.then_some(taken[0]), &stats, now);
+                taken = [taken[1], 5 * budget.for_engine()[0]];
+            }
+            (taken[1].as_micros() + 500) / 1000
+        };
+        let cases = [(100_000, true), (1_875_000, true), (3_000_000, true), (100_000, false)];
+        assert_eq!(cases.map(|it| millis_taken(it.0, it.1)), [2, 6, 10, 10]);
     }
 
     #[test]

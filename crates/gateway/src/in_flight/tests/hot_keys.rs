@@ -95,7 +95,14 @@ fn throttling_one_entity_refuses_no_call_to_another() {
     let answer = Answer::Overloaded(flows(0).entity);
     in_flight.replied([Reply { ticket: 0, answer }].into_iter(), now);
     in_flight.advance(None, now);
-    let allows = |key: &u32| in_flight.backpressure.throttle.gate().allows(flows(*key), now);
+    let allows = |key: &u32| {
+        in_flight
+            .backpressure
+            .throttle
+            .gate()
+            .pass((&new_id(), FunctionId(0)), flows(*key), now)
+            .is_some()
+    };
     assert!([0; 1000].into_iter().filter(allows).count() < 200);
     assert_eq!(Vec::from_iter((0..1 << 20).filter(|key| !allows(key))), [0]);
 }
@@ -112,11 +119,13 @@ fn retries_are_throttled_but_not_reported_as_demand() {
         in_flight.rates.adjust(throttle, now);
         let mut gate = throttle.gate();
         gate.has_retries = has_retries;
-        let refused = (0..1000).filter(|_| !gate.allows(flows, now)).count() as u32;
+        let refused = (0..1000)
+            .filter(|_| gate.pass((&new_id(), FunctionId(0)), flows, now).is_none())
+            .count() as u32;
         drop(gate);
         in_flight.rates.adjust(throttle, now);
         assert!(refused > 800);
-        assert_eq!(throttle.take_refusals(), if has_retries { 0 } else { refused });
+        assert_eq!(throttle.take_demand(), if has_retries { 0 } else { refused });
     }
 }
 

@@ -3,15 +3,18 @@
 mod hot_keys;
 mod model;
 mod overload;
+mod priorities;
 mod routing;
+mod shed;
 mod tokens;
+mod waiting_room;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::Cut;
-use epochwright_cluster::overload::{Client, Flows};
+use epochwright_cluster::overload::{Client, Flows, Priority};
 use epochwright_engine::{
     Answer, Application, Batch, Function, FunctionId, GatewayId, Invocation, Json, Position, Reply,
     Scope, Stop,
@@ -26,6 +29,7 @@ use crate::backpressure::Backpressure;
 use crate::metrics::Metrics;
 use crate::reply_writer::{Chunk, ReplyWriter};
 use crate::submission::{Calls, Submission};
+use crate::throttle::Passed;
 use crate::tuning::TUNING;
 
 const SHARDS: u16 = 8;
@@ -41,6 +45,11 @@ fn any_key() -> Key {
         StdRng::seed_from_u64(seed).into()
     });
     RANDOM.with_borrow_mut(|random| random.random())
+}
+
+fn new_id() -> String {
+    thread_local!(static NEXT: Cell<usize> = const { Cell::new(0) });
+    NEXT.replace(NEXT.get() + 1).to_string()
 }
 
 struct TwoFunctions([Function; 2]);
@@ -110,34 +119,41 @@ fn submit_at(
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> usize {
-    submit_attempt(calls, (Client(0), false), in_flight, count, to, now)
+    let ids = vec![None; count];
+    submit_attempt(calls, (Client(0), Priority::Normal, false), in_flight, &ids, to, now)
 }
 
+/// A call without an ID never comes back.
 fn submit_attempt(
     (key, function, bytes): (fn() -> Key, u16, usize),
-    (client, is_retry): (Client, bool),
+    (client, priority, is_retry): (Client, Priority, bool),
     in_flight: &mut InFlight,
-    count: usize,
+    ids: &[Option<String>],
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> usize {
     let token = (client.0 > 0).then_some([client.0 as u8; 32]);
     let account = in_flight.backpressure.account(token);
-    let Ok(mut admitted) = in_flight.backpressure.admit(count, &account) else { return 0 };
+    let Ok(mut admitted) = in_flight.backpressure.admit(ids.len(), &account) else {
+        return 0;
+    };
     let name = &in_flight.application.functions()[usize::from(function)].name;
     let mut calls = Calls::default();
-    for _ in 0..count {
+    for id in ids {
         let key = key().to_le_bytes().map(|byte| byte & 0x7f);
         let key = str::from_utf8(&key).unwrap();
-        let flows = Flows::of("e", key, name).of_client(client);
+        let flows = Flows::of("e", key, name).of_client(client).with_priority(priority);
         let mut gate = in_flight.backpressure.throttle.gate();
         gate.has_retries = is_retry;
-        if gate.allows(flows, now) {
+        if let Some(Passed(place)) =
+            gate.pass((&id.clone().unwrap_or_else(new_id), FunctionId(function)), flows, now)
+        {
             let arguments = |text: &mut String| {
                 text.push_str(&"1".repeat(bytes));
                 Ok(Ok(FunctionId(function)))
             };
-            calls.push("i", key, flows, arguments).unwrap();
+            calls.push(id.as_deref().unwrap_or("i"), key, flows, arguments).unwrap();
+            place.into_iter().for_each(|place| calls.place_last(place));
         }
     }
     let (client, taken) = (ReplyWriter::new(to.clone(), &account.unread), calls.len());

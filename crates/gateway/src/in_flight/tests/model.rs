@@ -43,6 +43,8 @@ pub(super) struct Cluster {
     pub(super) shares_gateway: bool,
     /// Each gateway's clients have a token of their own.
     pub(super) has_tokens: bool,
+    /// That of the first gateway's calls, and of the others'.
+    pub(super) priorities: [Priority; 2],
     /// At each of these times, a worker stalls for so long within its next run of the usual function.
     pub(super) stalls: VecDeque<(usize, usize)>,
 }
@@ -64,6 +66,7 @@ impl Cluster {
             marks_retries: false,
             shares_gateway: false,
             has_tokens: false,
+            priorities: [Priority::Normal; 2],
             stalls: VecDeque::new(),
         }
     }
@@ -76,7 +79,7 @@ struct Reader {
     queue: Vec<(u64, usize, Waiting)>,
 }
 
-struct State {
+pub(super) struct State {
     cluster: Cluster,
     /// The appends in flight: end time, gateway, shard and batch.
     appending: VecDeque<(usize, usize, u16, Batch)>,
@@ -89,21 +92,21 @@ struct State {
     taken: [u64; SHARDS as usize],
     /// The usage of the previous epoch and of the running one.
     usage: [Usage; 2],
-    cut: Option<Cut>,
+    pub(super) cut: Option<Cut>,
 }
 
-fn millis(time: usize) -> Duration {
+pub(super) fn millis(time: usize) -> Duration {
     Duration::from_millis(time as u64)
 }
 
 impl State {
-    fn new(cluster: Cluster) -> Self {
+    pub(super) fn new(cluster: Cluster) -> Self {
         let (appending, log_ends, readers, replies, epoch, taken, usage, cut) = Default::default();
         let size = EpochSizer::new(Tuning::DEFAULT, SHARDS);
         Self { cluster, appending, log_ends, size, readers, replies, epoch, taken, usage, cut }
     }
 
-    fn append(&mut self, in_flights: &mut [InFlight], time: usize, now: Instant) {
+    pub(super) fn append(&mut self, in_flights: &mut [InFlight], time: usize, now: Instant) {
         while let Some((_, gateway, shard, batch)) = self.appending.pop_front_if(|it| it.0 <= time)
         {
             let end = &mut self.log_ends[usize::from(shard)];
@@ -121,7 +124,7 @@ impl State {
         }
     }
 
-    fn execute(&mut self, in_flights: &mut [InFlight], time: usize, now: Instant) {
+    pub(super) fn execute(&mut self, in_flights: &mut [InFlight], time: usize, now: Instant) {
         if time < self.epoch.end {
             return;
         }
@@ -263,8 +266,9 @@ impl Run {
                     let bytes = usize::from(function) * state.cluster.first_bytes;
                     let calls = (keys[gateway], function, bytes);
                     let client = Client(u16::from(state.cluster.has_tokens) * (1 + gateway as u16));
-                    let taken =
-                        submit_attempt(calls, (client, is_retry), in_flight, count, &sender, now);
+                    let who = (client, state.cluster.priorities[gateway], is_retry);
+                    let ids = vec![None; count];
+                    let taken = submit_attempt(calls, who, in_flight, &ids, &sender, now);
                     seen.refused_at[gateway] += count - taken;
                 }
                 waiting.push((gateway, time, chunks));

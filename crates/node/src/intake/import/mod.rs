@@ -168,7 +168,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let plan = planning.await.context(unreadable.clone())?;
         // A token may allow the calls and nothing else.
         let first_epoch = patiently(|| client.status()).await.ok().and_then(|it| it["epoch"].as_i64());
-        let mut sender = Sender::start(client, has_one_function, move |out| read(&source, plan, &job, out).context(unreadable));
+        let mut sender = Sender::start(cluster.background_client()?, has_one_function, move |out| read(&source, plan, &job, out).context(unreadable));
         let (mut rows, mut earlier, mut refused, mut reported, mut first) = (0u64, 0u64, 0u64, 0, None);
         loop {
             tokio::select! {

@@ -119,6 +119,9 @@ impl Running {
         let (usage, took) = (&mut self.membership.input_reader.usage, now - self.last_start);
         self.admission.epoch_finished(cx, &mut parts.carryover.size, usage, &report, status, took);
         self.admission.hear(status, completed.is_some(), now);
+        let work = status.usage().background_work(status.call_time);
+        let delays_calls = parts.carryover.size.has_foreground(now);
+        self.timers.note_work(delays_calls.then_some(work), &report.stats.timers, now);
         let timer_due = report.stats.timers.next_in.map(|delay| self.last_start + delay);
         self.timers.epoch_finished([self.last_start, now], timer_due, status.usage().queued > 0);
         self.timers.note_lateness(&report.stats.timers, status.call_time);

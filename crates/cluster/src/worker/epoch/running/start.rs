@@ -163,6 +163,7 @@ impl Running {
         cool_down.postpones_retries |= now < self.admission.began;
         cool_down.sheds_writers = !parts.has_log_space() || cx.repeats_lost_epochs();
         cool_down.timers = self.screening.timer_screen(cx, running_for, takes_input);
+        let [timer_budget, late_timer_budget] = self.timers.for_engine();
         let starts_timers = starts_work && !self.screening.has_timers();
         let epoch_input = EpochInput {
             epoch,
@@ -170,8 +171,8 @@ impl Running {
             stamp,
             shards,
             refusals,
-            timer_budget: if starts_timers { self.timers.time } else { Duration::ZERO },
-            late_timer_budget: self.timers.late_time,
+            timer_budget: if starts_timers { timer_budget } else { Duration::ZERO },
+            late_timer_budget,
             decisions,
             cool_down,
             wait: parts.carryover.size.wait(),

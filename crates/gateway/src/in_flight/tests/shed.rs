@@ -1,0 +1,32 @@
+//! What a client is told of a call that a worker has shed.
+
+use super::*;
+
+/// The code that a call gets which is shed after `meanwhile`, and whose records a cut of `view` then finishes.
+fn code(view: u64, meanwhile: impl FnOnce(&mut InFlight, u16, Instant) -> u16) -> String {
+    let (now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = in_flight(now);
+    in_flight.advance(Some(&cut([0; SHARDS as usize])), now);
+    submit(&mut in_flight, 1, &client, now);
+    let (shard, _) = in_flight.next_record(now).unwrap();
+    let shard = meanwhile(&mut in_flight, shard, now);
+    in_flight.appended(shard, Some(0), now);
+    in_flight.replied([Reply { ticket: 0, answer: Answer::Overloaded(7) }].into_iter(), now);
+    let later = now + TUNING.replies.sweep_interval;
+    in_flight.advance(Some(&Cut { view, ..cut([1; SHARDS as usize]) }), later);
+    assert!(in_flight.pending.is_empty());
+    let reply: serde_json::Value =
+        serde_json::from_slice(chunks.try_recv().unwrap().as_ref()).unwrap();
+    reply["error"]["code"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_call_is_overloaded_only_if_no_copy_of_it_can_run() {
+    assert_eq!(code(1, |_, shard, _| shard), "overloaded");
+    assert_eq!(code(2, |_, shard, _| shard), "unavailable", "the new view may have read it again");
+    let appends_again = |in_flight: &mut InFlight, shard, now| {
+        in_flight.appended(shard, None, now);
+        in_flight.next_record(now).unwrap().0
+    };
+    assert_eq!(code(1, appends_again), "unavailable", "the failed append may have happened");
+}
