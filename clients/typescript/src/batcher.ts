@@ -21,8 +21,6 @@ export interface Line {
   traceparent?: string;
 }
 
-/** How a gateway's message ends if it keeps the call's place. */
-const PLACE_KEPT = "to keep its place";
 const MAX_ID_BYTES = 128;
 const MAX_CALL_BYTES = 1 << 20;
 
@@ -33,9 +31,6 @@ class PendingCall {
   readonly reply: Promise<FinalReply>;
   /** Above 0 if an attempt has ended without a final reply. Each one doubles the next pause. */
   attempts = 0;
-  /** The gateway that has its earliest place in line, and the one that its next attempt should go to. */
-  home: string | undefined;
-  next: string | undefined;
   isDone = false;
   readonly #isRead: boolean;
   #resolve!: (reply: FinalReply) => void;
@@ -74,15 +69,6 @@ class PendingCall {
         ? new OutcomeUnknown(reply.error, this.id)
         : new Rejected(reply.error),
     );
-  }
-
-  /** A quick retry would only add to an overload, and the call keeps its place without one. */
-  postpone({ code, message }: Problem, gateway: string): void {
-    if (code !== "overloaded") return;
-    this.attempts = Math.max(this.attempts, TUNING.doublingsInOverload);
-    if (!message.endsWith(PLACE_KEPT)) return;
-    this.home ??= gateway;
-    if ((this.attempts + 1) % TUNING.attemptsPerDetour > 0) this.next = this.home;
   }
 
   giveUp(problem: Problem): void {
@@ -150,16 +136,13 @@ export class Batcher {
   #takeBatch(): Map<string, PendingCall> {
     const batch = new Map<string, PendingCall>();
     let bytes = 0;
-    let first: PendingCall | undefined;
     for (const call of this.#queue) {
       const isFull = batch.size === TUNING.batchCalls || bytes + call.bytes > TUNING.batchBytes;
       if (isFull && batch.size > 0) break;
-      const isOther = first !== undefined && call.next !== first.next;
-      if ((isOther || batch.has(call.id)) && !call.isDone) continue;
+      if (batch.has(call.id) && !call.isDone) continue;
       this.#queue.delete(call);
       if (call.isDone) continue;
       batch.set(call.id, call);
-      first ??= call;
       bytes += call.bytes + 1;
     }
     return batch;
@@ -169,10 +152,7 @@ export class Batcher {
   async #attempt(batch: Map<string, PendingCall>): Promise<void> {
     const calls = [...batch.values()];
     const isRetry = calls.some((call) => call.attempts > 0);
-    const wanted = calls[0]?.next;
-    for (const call of calls) call.next = undefined;
     const chunks = this.#gateways.send({
-      gateway: wanted,
       hasOnlyRetries: calls.every((call) => call.attempts > 0),
       path: "/v1/batch",
       body: calls.map((call) => call.text).join("\n"),
@@ -182,12 +162,13 @@ export class Batcher {
       isRetry,
     });
     try {
-      for await (const { gateway, status, lines } of chunks) {
+      for await (const { status, lines } of chunks) {
         for (const reply of lines.map(parseReply)) {
           if (reply.outcome === "retry") {
             this.#gateways.lastError = reply.error.code;
+            if (reply.error.code !== "overloaded") continue;
             for (const call of status === 200 ? [batch.get(reply.id ?? "")] : calls) {
-              call?.postpone(reply.error, gateway);
+              if (call) call.attempts = Math.max(call.attempts, TUNING.doublingsInOverload);
             }
           } else if (status === 200) batch.get(reply.id ?? "")?.finish(reply);
           else if (reply.outcome === "rejected") for (const call of calls) call.finish(reply);

@@ -37,14 +37,11 @@ export interface HttpRequest {
   isRetry?: boolean;
   /** The gateway is told so, or the retries of a mild overload would look like a flood. */
   hasOnlyRetries?: boolean;
-  /** The URL of the gateway to use, unless that has failed recently. */
-  gateway?: string | undefined;
   signal?: AbortSignal | undefined;
 }
 
 /** The part of a response that has just arrived. The first one has no lines. */
 export interface Chunk {
-  gateway: string;
   status: number;
   lines: string[];
 }
@@ -76,9 +73,7 @@ export class Gateways {
 
   /** Makes one request to one gateway, and yields its lines. Throws if it breaks off. */
   async *send(request: HttpRequest): AsyncGenerator<Chunk> {
-    const isWanted = (it: Gateway) =>
-      it.url === request.gateway && it.avoidUntil <= performance.now();
-    const gateway = this.#all.find(isWanted) ?? this.#choose(request.isRetry ?? false);
+    const gateway = this.#choose(request.isRetry ?? false);
     const controller = new AbortController();
     const cancel = () => controller.abort(request.signal?.reason);
     request.signal?.throwIfAborted();
@@ -99,7 +94,7 @@ export class Gateways {
         ),
       );
       const { status } = response;
-      yield { gateway: gateway.url, status, lines: [] };
+      yield { status, lines: [] };
       const reader = response.body?.getReader();
       const decoder = new TextDecoder();
       let partial = "";
@@ -108,7 +103,7 @@ export class Gateways {
         const lines = decoder.decode(value, { stream: !done }).split("\n");
         lines[0] = partial + lines[0];
         if (!done) partial = lines.pop()?.trimStart() ?? "";
-        yield { gateway: gateway.url, status, lines: lines.filter((line) => line.trim() !== "") };
+        yield { status, lines: lines.filter((line) => line.trim() !== "") };
         if (done) return;
       }
     } catch (error) {

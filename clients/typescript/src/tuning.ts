@@ -37,6 +37,4 @@ export const TUNING = {
   maxPause: 1000,
   /** After `overloaded`, it has doubled at least this often. A call keeps its place meanwhile. */
   doublingsInOverload: 5,
-  /** A call that waits in line tries another gateway once in this many attempts, since that may have room. */
-  attemptsPerDetour: 5,
 } as const;

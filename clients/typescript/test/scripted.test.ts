@@ -312,16 +312,3 @@ for (const status of [200, 503]) {
     assert.ok(first && second && second.at - first.at > 150);
   });
 }
-
-test("a call goes back to the gateway that keeps its place", async () => {
-  const urls: string[] = [];
-  const error = { code: "overloaded", message: "send this again, to keep its place" };
-  const answer: typeof fetch = async (url, init) => {
-    if (!init?.body) return new Response("{}");
-    const reply = urls.push(String(url)) < 3 ? { outcome: "retry", error } : { result: 7 };
-    return new Response(JSON.stringify({ id: "a", outcome: "committed", position: [1], ...reply }));
-  };
-  const client = new Client({ gateways: [gateways, "http://127.0.0.1:2"], fetch: answer });
-  assert.equal(await client.call("e", "k", "f", {}, { id: "a" }), 7);
-  assert.deepEqual([urls.length, new Set(urls).size], [3, 1]);
-});

@@ -13,9 +13,6 @@ pub mod tokens;
 
 pub use event::Event;
 
-/// The message by which clients know that a gateway keeps a call's place. The TypeScript client has its last words.
-pub const PLACE_KEPT: &str = "there is more work than the cluster can do; send this again with the same ID, to keep its place";
-
 /// The message by which a runner tells a blocked topic from other causes of `unavailable`.
 pub const TOPIC_BLOCKED: &str = "this call emits an event, and the log does not take that topic's events now, or too many \
          topics are in use; send it again later, with the same ID";

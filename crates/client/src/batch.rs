@@ -2,7 +2,7 @@
 //!
 //! A batch is sent once. Its unanswered calls pause, and then join the queue of retries for the next
 //! gateway, where they are batched with others. So calls that keep getting `retry` share a few
-//! requests, and hold nothing that a new call needs. A call whose place a gateway keeps mostly goes back there.
+//! requests, and hold nothing that a new call needs.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -26,14 +26,11 @@ pub(crate) struct PendingCall {
     in_doubt: bool,
     /// Each doubles its next pause.
     attempts: u32,
-    /// The gateway that has its earliest place, and whether its last attempt was told to wait in line.
-    home: Option<usize>,
-    is_in_line: bool,
 }
 
 impl PendingCall {
     pub(crate) fn new(call: Call, answer: Answer) -> Self {
-        Self { call, answer, in_doubt: false, attempts: 0, home: None, is_in_line: false }
+        Self { call, answer, in_doubt: false, attempts: 0 }
     }
 
     fn accepts(&self, reply: &Reply) -> bool {
@@ -41,9 +38,7 @@ impl PendingCall {
     }
 
     /// A quick retry would only add to an overload, and the call keeps its place without one.
-    fn postpone(&mut self, problem: &Problem, attempt: &Attempt<'_>) {
-        self.is_in_line = problem.message == epochwright_api::PLACE_KEPT;
-        self.home = self.home.or(self.is_in_line.then_some(attempt.index));
+    fn postpone(&mut self, problem: &Problem) {
         if problem.code == "overloaded" {
             self.attempts = self.attempts.max(TUNING.doublings_in_overload);
         }
@@ -109,28 +104,21 @@ async fn make_batches(
             let attempt = routes.gateways.attempt(retry_at);
             let unanswered = batch.send_once(&attempt).await;
             drop(slot);
-            send_again(unanswered, &routes.retries, attempt.next_gateway()).await;
+            send_again(unanswered, &routes.retries[attempt.next_gateway()]).await;
         });
     }
 }
 
-async fn send_again(
-    mut calls: Vec<PendingCall>,
-    queues: &[mpsc::Sender<PendingCall>],
-    next: usize,
-) {
+async fn send_again(mut calls: Vec<PendingCall>, queue: &mpsc::Sender<PendingCall>) {
     calls.sort_by_key(|pending| pending.attempts);
     let (now, jitter) = (Instant::now(), jitter());
-    for mut pending in calls {
+    for pending in calls {
         let due = now + backoff(pending.attempts).mul_f64(jitter);
         if Instant::now() < due {
             sleep_until(due).await;
         }
-        let goes_home = std::mem::take(&mut pending.is_in_line)
-            && !pending.attempts.is_multiple_of(TUNING.attempts_per_detour);
-        let gateway = pending.home.filter(|_| goes_home).unwrap_or(next);
         // The client may have been dropped.
-        let _ = queues[gateway].send(pending).await;
+        let _ = queue.send(pending).await;
     }
 }
 
@@ -207,7 +195,7 @@ impl Batch {
             if !self.calls.is_empty() {
                 let problem = for_all.problem();
                 attempt.postponed(&problem);
-                self.calls.values_mut().for_each(|pending| pending.postpone(&problem, attempt));
+                self.calls.values_mut().for_each(|pending| pending.postpone(&problem));
             }
             return Ok(());
         }
@@ -231,10 +219,7 @@ impl Batch {
         } else if reply.outcome == Outcome::Retry {
             let problem = reply.problem();
             attempt.postponed(&problem);
-            self.calls
-                .get_mut(id)
-                .into_iter()
-                .for_each(|pending| pending.postpone(&problem, attempt));
+            self.calls.get_mut(id).into_iter().for_each(|pending| pending.postpone(&problem));
         }
     }
 }

@@ -172,7 +172,7 @@ pub(crate) fn jitter() -> f64 {
 pub(crate) struct Attempt<'a> {
     gateways: &'a Gateways,
     gateway: &'a Gateway,
-    pub(crate) index: usize,
+    index: usize,
     silence: Duration,
     is_retry: bool,
 }

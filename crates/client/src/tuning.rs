@@ -39,8 +39,6 @@ pub(crate) struct Tuning {
     pub(crate) max_backoff: Duration,
     /// After `overloaded`, the pause has doubled at least this often.
     pub(crate) doublings_in_overload: u32,
-    /// A call that waits in line tries another gateway once in this many attempts, since that may have room.
-    pub(crate) attempts_per_detour: u32,
     /// Shorter than a gateway's idle timeout, so that the gateway never closes a connection that
     /// the client is about to reuse.
     pub(crate) idle_connection: Duration,
@@ -77,7 +75,6 @@ pub(crate) const TUNING: Tuning = Tuning {
     first_backoff: Duration::from_millis(10),
     max_backoff: Duration::from_secs(1),
     doublings_in_overload: 5,
-    attempts_per_detour: 5,
     idle_connection: Duration::from_secs(30),
     probe_interval: Duration::from_millis(80),
     probe_head_start: Duration::from_millis(140),

@@ -98,20 +98,6 @@ async fn a_call_is_not_sent_again_at_once_to_an_overloaded_cluster() {
 }
 
 #[tokio::test]
-async fn a_call_goes_back_to_the_gateway_that_keeps_its_place_and_now_and_then_to_another() {
-    let answer = |number, lines: &[Value]| {
-        let error = json!({"code": "overloaded", "message": epochwright_api::PLACE_KEPT});
-        let refusal = json!({"id": lines[0]["id"], "outcome": "retry", "error": error});
-        if number < 5 { (StatusCode::OK, format!("{refusal}\n")) } else { echo_all(number, lines) }
-    };
-    let gateways = [gateway(answer).await, gateway(answer).await];
-    let client = Client::new(gateways.iter().map(|(url, _)| url)).unwrap();
-    assert_eq!(call(&client, 7).await, Ok(7));
-    let attempts = BTreeSet::from(gateways.map(|(_, batches)| batches.lock().len()));
-    assert_eq!(attempts, [1, 6].into());
-}
-
-#[tokio::test]
 async fn a_retry_says_that_it_is_one() {
     let marks = Arc::<Mutex<Vec<bool>>>::default();
     let seen = marks.clone();

@@ -70,8 +70,11 @@ impl Refusal {
         "there is more work than the cluster can do; send this again later, with the same ID",
     );
     /// The throttle has counted it, and keeps the call's place.
-    pub(crate) const THROTTLED: Self =
-        Self::fixed(StatusCode::SERVICE_UNAVAILABLE, "overloaded", epochwright_api::PLACE_KEPT);
+    pub(crate) const THROTTLED: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "overloaded",
+        "there is more work than the cluster can do; send this again with the same ID, to keep its place",
+    );
     pub(crate) const MAY_STILL_RUN: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",

@@ -37,20 +37,19 @@ impl Crowd {
         while crowd.served.len() < rate * length {
             let (time, now) = (crowd.millis, start + millis(crowd.millis));
             assert!(time < 60_000, "{} were served", crowd.served.len());
-            for (home, attempts, calls) in due.remove(&time).unwrap_or_default() {
-                let gateway = (home + usize::from(attempts > 0 && attempts % 5 == 0)) % gateways;
+            for (gateway, attempts, calls) in due.remove(&time).unwrap_or_default() {
                 let id = |call| Some(format!("{call}/{}", if keep_ids { 0 } else { attempts }));
                 let (ids, (sender, chunks)) =
                     (Vec::from_iter(calls.iter().map(id)), mpsc::unbounded());
                 let who = (Client(0), Priority::Normal, attempts > 0);
                 submit_attempt((|| 0, 0, 0), who, &mut in_flights[gateway], &ids, &sender, now);
                 crowd.attempts += calls.len();
-                open.push((home, attempts, BTreeSet::from_iter(calls), chunks));
+                open.push((gateway, attempts, BTreeSet::from_iter(calls), chunks));
             }
             state.append(&mut in_flights, time, now);
             state.execute(&mut in_flights, time, now);
             in_flights.iter_mut().for_each(|it| it.advance(state.cut.as_ref(), now));
-            open.retain_mut(|(home, attempts, calls, chunks)| {
+            open.retain_mut(|(gateway, attempts, calls, chunks)| {
                 let lines =
                     std::iter::from_fn(|| chunks.try_recv().ok()).flat_map(Chunk::into_lines);
                 for (_, _, line) in lines.filter(|(_, status, _)| status.is_success()) {
@@ -60,7 +59,7 @@ impl Crowd {
                 if chunks.is_terminated() && !calls.is_empty() {
                     let pause = (320 << (*attempts).min(2)).min(1000);
                     let calls = Vec::from_iter(std::mem::take(calls));
-                    let again = (*home, *attempts + 1, calls);
+                    let again = ((*gateway + 1) % gateways, *attempts + 1, calls);
                     due.entry(time + random.random_range(pause / 2..pause))
                         .or_default()
                         .push(again);
