@@ -339,11 +339,14 @@ impl Rates {
     }
 
     pub(crate) fn adjust(&mut self, throttle: &Throttle, now: Instant) {
-        self.flows.retain(|_, rate| now - rate.last_shed < TUNING.hold);
+        let old = throttle.limiters.load();
+        // Otherwise all who are in line would pass at once, in any order.
+        let has_long_line =
+            |flow: &Flow| old.get(flow).is_some_and(|it| it.front[1].load(Relaxed) < u64::MAX);
+        self.flows.retain(|flow, rate| now - rate.last_shed < TUNING.hold || has_long_line(flow));
         // No replies mean that the cluster is paused, which says nothing about the rate.
         self.flows.values_mut().filter(|rate| rate.has_replies).for_each(|rate| rate.adjust(now));
         let followers = self.followers();
-        let old = throttle.limiters.load();
         for (flow, limiter) in old.iter() {
             let calls = limiter.demand.swap(0, Relaxed);
             self.mix.refused(*flow, calls);
