@@ -40,13 +40,14 @@ Then two real workers got 30,000 calls of 0.9 ms in 5 s from the Python client, 
 | the first rule | 1 | **6.6** | 20.1 | 39.7 |
 | sized by its attempts | 1 | 1.0 | 5.2 | 11.1 |
 | and only calls near the front take the rest, two runs | 1 | 1.5, 3.2 | 4.6, 10.2 | 12.5, 14.1 |
-REAL1
+| **and a flow stays throttled while its line is long,** two runs | 1 | 1.3, 1.7 | 4.3, 5.5 | 6.3, 12.3 |
 | gateways of commit ce73e74d | 3 | 5.3 | 12.9 | 18.5 |
 | only calls near the front take the rest | 3 | 3.3 | 9.2 | 15.6 |
 | and clients go back to their first gateway, two runs | 3 | 5.8, 2.8 | 16.5, 8.9 | 27.1, 17.0 |
-REAL3
+| **in turn, and a flow stays throttled,** two runs | 3 | 2.5, 2.8 | 8.3, 8.3 | 14.6, 15.0 |
 
 - **The first rule passed the test bed and did nothing for a real client.** That sends its retries in a few large batches. Allowance piled up between them, so the front grew to the whole line. That run also took 56 s instead of 22, and we did not find out why.
+- **With three gateways and a slow function, the order is still rough.** Each gateway passes at least 1,000 calls a second, here twice the capacity in all, and workers shed the surplus without regard to places.
 - **Going back to the first gateway did not help,** and the next commit took it out. We think that each gateway's line then moves at its own speed.
 
 ### What it costs beside serving the newest first
@@ -79,7 +80,6 @@ These are 20,000 purchases a second on six workers. The old build's controls had
 | a job of 500,000 calls | 55, 124 | 13, 32 | 11.7 s | 12.4 s |
 | a bulk load that is marked as background, with at least 0.5 ms | 71, 139 | 7, 21 | 182,000 rows a second | 39,000 |
 | 1.5M timers at once | 74, 183 | 17, 39 | the last was 7 s late | 14 s |
-MORE
 
 **Yielding halves the timers' rate, and they must run within 30 s.** So a worker yields only as far as all its pending timers could still run in 26 s. With 5M timers on six workers that leaves little room, and the purchases are delayed much as before.
 To do better, a timer must get cheaper. Timers that are pending but not due count too, since the index cannot count those that are.
