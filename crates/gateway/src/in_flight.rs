@@ -274,12 +274,12 @@ impl InFlight {
                 (requests, bytes) = (requests + 1, bytes + record.bytes() - before);
                 self.queue.credit -= overload::weight(record.bytes() - before);
             }
+            (pending.copies, pending.view) =
+                (pending.copies + 1, self.routing.0.max(self.cut_view));
             if only.is_some() {
                 continue;
             }
             (pending.stage, pending.sent) = (Stage::Appending, now);
-            (pending.copies, pending.view) =
-                (pending.copies + 1, self.routing.0.max(self.cut_view));
             numbers.push(number);
             pending.times.sent(numbers[0], now);
         }
