@@ -79,7 +79,7 @@ use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
 use loans::{LoanBudget, ReplayRoom, Right};
 use optimistic::Optimistic;
-pub(crate) use parking::Parking;
+pub(crate) use parking::{Parking, STEP_PATIENCE};
 use pass::Rules;
 pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};

@@ -34,7 +34,7 @@ const MAX_WAKES: u8 = 2;
 /// A call's wakes are forgotten one or two such periods after its last.
 const PERIOD: Duration = MAX_WAIT;
 /// How long one step may wait for the disk in all. An SSD fetches hundreds of rows in that time, and parking takes longer.
-const STEP_PATIENCE: Duration = Duration::from_millis(2);
+pub(crate) const STEP_PATIENCE: Duration = Duration::from_millis(2);
 /// A disk answers roughly in order, so it is asked for no later rows once so many have not come.
 const MAX_MISSES: u32 = 16;
 /// A value that takes this long may have been overwritten, which takes longer to find out.

@@ -48,7 +48,7 @@ use self::reports::ReadReports;
 pub use self::router::Router;
 use self::sources::RunSources;
 use self::versions::Versions;
-use crate::commit::{Budget, BudgetKey};
+use crate::commit::{Budget, BudgetKey, STEP_PATIENCE};
 use crate::model::encoding::read_all;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
@@ -106,6 +106,8 @@ pub(crate) struct Reads {
     pins: Pins,
     /// The reads' time budget for this epoch, separate from that of calls.
     budget: Budget,
+    /// How much longer they may wait for the disk in this epoch, for their roots.
+    patience: Duration,
     /// Separate from the guesses of calls, which affect the plan.
     guesses: Guesses,
     answers: Answers,
@@ -140,6 +142,7 @@ impl Reads {
             hold: Hold::default(),
             pins: Pins::default(),
             budget: Budget::new(Duration::ZERO, true, Duration::ZERO),
+            patience: STEP_PATIENCE,
             guesses: Guesses::new(runner.application.functions().len()),
             answers: Answers::new(Reservation::default()),
             answered: 0,
@@ -256,6 +259,9 @@ impl Reads {
             return self.wait(read);
         }
         let entity = transaction.root.hash();
+        if cx.state.owns(&transaction.root) && !cx.state.fetch(entity, &mut self.patience) {
+            return self.postpone(read);
+        }
         let flow = (transaction.function, crate::Client::of_ticket(read.waiter.ticket));
         let budget_key = BudgetKey { entity, flow, order: transaction.order };
         let holds_epoch = self.hold.read == Some(read.id());
@@ -533,7 +539,7 @@ impl Reads {
             return (Vec::new(), 0);
         }
         self.resume(cx);
-        self.ready = std::mem::take(&mut self.postponed);
+        (self.ready, self.patience) = (std::mem::take(&mut self.postponed), STEP_PATIENCE);
         self.budget = Budget::new(Duration::ZERO, true, Duration::ZERO);
         let answers = std::mem::replace(&mut self.answers, Answers::new(Reservation::default()));
         (answers.finish(), std::mem::take(&mut self.answered))

@@ -118,6 +118,45 @@ fn store_600_mb_of_rows(client: &Client) {
     eventually("a checkpoint", || (checkpoint() >= last).then_some(()));
 }
 
+/// Overwrites all that a process has written to its nameless files in this folder.
+fn damage_nameless_files(pid: u32, folder: &std::path::Path) {
+    for entry in std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap() {
+        let path = entry.unwrap().path();
+        let target = std::fs::read_link(&path).unwrap_or_default();
+        if target.starts_with(folder) && target.to_string_lossy().ends_with("(deleted)") {
+            let mut file = std::fs::File::options().write(true).open(path).unwrap();
+            let length = file.metadata().unwrap().len() as usize;
+            std::io::Write::write_all(&mut file, &vec![7; length]).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_slow_and_then_damaged_costs_only_time() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let settings = [("EPOCHWRIGHT_ROW_MEMORY", "0"), ("EPOCHWRIGHT_DISK_DELAY", "5ms")];
+    let up = ["--workers", "2", "--partitions", "4", "--no-restart"];
+    let cluster = Cluster::start_with(*LARKSPUR, dir.path(), &up, &settings).unwrap();
+    let (client, worker) =
+        (Client::of(&cluster, 0), cluster.manifest().process("worker-0").unwrap().clone());
+    let mut balance = 0;
+    let mut deposit = || {
+        balance += 1;
+        for n in 0..20 {
+            let (id, path) = (format!("{balance}-{n}"), format!("wallet/{n}/deposit"));
+            assert_eq!(client.commit(&id, &path, r#"{"amount": 1}"#)["balance"], balance);
+        }
+    };
+    (0..2).for_each(|_| deposit());
+    eventually("the worker to notice", || {
+        damage_nameless_files(worker.pid, &dir.path().canonicalize().unwrap());
+        deposit();
+        let log = std::fs::read_to_string(&worker.log_file).unwrap();
+        log.contains("has lost or damaged some rows").then_some(())
+    });
+    deposit();
+}
+
 #[test]
 #[ignore = "slow: writes 600 MB"]
 fn rows_beyond_a_workers_limit_are_written_and_read_back_through_a_restart() {
