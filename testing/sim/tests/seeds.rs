@@ -386,7 +386,12 @@ fn a_few_seeds_change_owners_often() {
 #[test]
 #[ignore = "slow: three hundred clusters"]
 fn three_hundred_more_seeds_change_owners_often() {
-    let counts = change_owners(15..315);
+    let mut counts = change_owners(15..315);
+    // Only one seed in fifteen upgrades, which is too few for a steady count.
+    let upgrades = survey_of(|n, trace| epochwright_sim::owners(15 * n + 12, trace), 21..81, 5);
+    assert!(upgrades.failures.is_empty(), "{:#?}", upgrades.failures);
+    *counts.entry("handovers in an upgrade").or_default() +=
+        upgrades.counts["handovers in an upgrade"];
     for rarity in [
         "checkpoints that outlasted a handover",
         "checkpoints with first owners",
