@@ -15,7 +15,7 @@ A call that misses a large value is deferred, because its row stays and says wha
 not exist. An epoch's output is a patch to the old row, so standbys, recoveries and rollbacks need cold rows too, and none of them can defer. And what is
 cached differs between workers, so each deferral would have to be logged.
 
-So **a read waits for the disk**, behind `Entities`, and nothing above that knows. The price is that a slow disk delays a step.
+So **any read can wait for the disk**, behind `Entities`, and no outcome depends on where a row is. On top of that, the common paths [avoid the wait](parked-calls.md).
 
 ## A library, or our own pages?
 
@@ -48,25 +48,32 @@ That removes tombstones, shadowing and sequence numbers, which are most of a log
 - **Loads** write to the disk on their own threads, once all loads together exceed the memory that is left. So a survivor can take any partitions.
 - **Standbys** are judged by what must stay in memory, so they are kept, and a failover stays a promotion.
 - The node's device is one file without a name in `--data-dir`, used through the kernel's cache. `posix_fadvise` gives parallel reads, and
-  write-back gives asynchronous writes, with no thread of ours. A folder on `tmpfs` is not used.
+  `RWF_NOWAIT` says whether a block has come, so reads need no thread. Writes have one, since the kernel throttles a writer. A folder on `tmpfs` is not used.
 
 | the disk is | what happens |
 |---|---|
 | absent | All is as before. |
 | full, or fails a write | New runs are written before old ones are dropped, so the rows stay where they were. For a minute standbys are judged by their whole size, and those that do not fit go, which frees the disk too. Then the old guard on memory applies. The file leaves an eighth of its file system free. |
-| wrong: bad bytes, a lost or misplaced write, a failed read | The checksum is in memory, so even an intact old block is noticed. The read is tried once more. Then the worker restarts, without blaming the running call, and the standbys take over. A read cannot return an error, since it may be in the middle of a rollback. |
-| slow | The engine's thread waits, so the machine is late for its steps, which is what handovers go by. |
+| wrong: bad bytes, a lost or misplaced write, a failed read | The checksum is in memory, so even an intact old block is noticed. The read is tried once more. Then the worker restarts, without blaming the running call, and the standbys take over. A read cannot return an error, since it may be in the middle of a rollback. Dropping only that partition would still need a new view, which is most of the pause. After three such restarts the worker does without the disk. |
+| slow | New calls are parked, and standbys, merges and writes come back later. What else needs a row waits, and so does the spiller once it is behind by an eighth of the memory for state. The machine is then late for its steps, which is what handovers go by. |
+
+### Purges
+
+A dead row's bytes stay in its run until a merge, and in free blocks until they are used again.
+
+| | against it |
+|---|---|
+| A purge has each worker merge every run with dead rows, and punch holes. | It rewrites nearly the whole file. The command must hear from standbys and spares, which no checkpoint names, and it can never hear from a frozen or dead worker. |
+| **Each write is encrypted with a random key that only memory has.** | Whoever can read the running process's memory can read a dead row until its run is merged. |
+
+The guide already excludes the freed memory of running processes, and the file is now no more than that. It needs no protocol, and covers a disk that is taken out. We did not time the cipher by itself.
 
 ### What is designed, and not built
 
-- **Purges.** A dead row's bytes stay in its run until a merge, and in free blocks until they are used again. Give each run a random key that only memory has, and encrypt its
-  blocks. Dropping a run then erases it, also on a disk whose process has died. A purge has each worker merge every shard that has dead rows, in the spiller's turns, and
-  waits for a count in their heartbeats. Standbys and spares must answer too.
 - **Sorted maps.** A tree's leaves are immutable and shared, and its inner nodes know their lengths. So a leaf can be a cell that holds either its entries or
   a block's address and checksum, on the same `Disk`. Comparing by shared nodes then still works. Indexes and the timers' entries are maps, and follow.
 - **The index of timers** is in pages by time. Those far from the front can be blocks in the same way.
 - **Rows with large values** stay in memory, at 320 bytes for each value, because a value's identity is a cell in its row. One whose values are all absent could leave with their IDs.
-- **Cold values** may be dropped at any time, so for them `foyer` fits.
 
 ## Measurements
 
@@ -98,6 +105,24 @@ Dropping the kernel's cache twice a second made two of the workers read 367 MiB,
 | without it | 9.9 | 24.0 |
 | without it, and with a worker killed | 10.5 | 46.6 |
 
+### Without the kernel's cache, after merges stopped waiting
+
+Six workers of 1 GiB with 30M rows, of which about a seventh fit in memory. The files had 1.1 GB each, and the workers took at most 681 MiB. It is one run on a machine with a load of 65 to 80 on 32 cores,
+without link-time optimization. Each phase has fresh rows. The files were dropped from the kernel's cache four times a second, and the workers read 3.8 GB in the last three phases. The virtual disk's host may have cached those.
+
+| 20,000 rewrites a second, ms | p50 | p99 | aim | parked, of 200,000 |
+|---|--:|--:|--:|--:|
+| with the kernel's cache | 16 | 37 | 50 | 54 |
+| without it | 16 | 34 | 50 | 15 |
+| without it, and with a worker killed | 19 | 128 | 250 | about 2,000 |
+| without it, while the survivors load new standbys | 23 | 57 | | about 4,000 |
+
+The last row is the case that had a p99 of 512 ms, with 100M rows and a tenth of the rate. Merges that do not wait, the thread for writes and parking came together, so we cannot say what each gave. **We did not repeat the run with 100M rows.**
+
+Three workers of 1 GiB with 15M rows answered 0.18 s after one was killed.
+
+With 600,000 rows and 2 MB of them in memory on each of three workers, we damaged or truncated one worker's file three times under 2,000 rewrites a second. Replies paused for 68, 49 and 95 ms, no call was refused, and the count and the rows were right.
+
 ### Wrong guesses
 
 - **Our load generator picks the same "random" rows in each run.** So the run with the kill rewrote rows that the run before it had just brought into memory. We noticed
@@ -116,20 +141,17 @@ Dropping the kernel's cache twice a second made two of the workers read 367 MiB,
 - The serial oracle checks 546 seeds of 13 kinds with every row sent to the disk before every step, and a replay without a disk must give the same digests. A quarter of the seeds for
   rollbacks, redos and rewinds run again that way.
 - The simulator's `--disks` passed 1,200 seeds, of plain runs, maps with standbys, handovers and cramped recoveries. They made 234,000 reads, and 369 disks lost rows.
-  Its states are too small to split a shard, and its disks take no time.
+  Its states are too small to split a shard. On seeds of their own, its disks also stall.
 - It finds each of four planted bugs within ten seeds.
+- Two real workers with no memory for rows have a slow disk, which is then overwritten.
 - A real worker of 512 MiB writes 600 MB of rows, and reads them back before and after a restart. The older test of a worker whose rows do not fit now gives it a folder on `tmpfs`.
 
 ## What remains, in order
 
-1. **Purges do not cover the file.** This must come before any release, and the guide to deletion says so meanwhile.
-2. **Take merges and writes off the engine's thread,** or at least prefetch their runs. Runs are immutable, so only the tags that were cleared meanwhile need carrying over. Then measure 100M rows with fresh ones for the kill and with the
-   kernel's cache bounded by a cgroup, and profile the bulk load.
-3. **A disk that is always wrong** makes its worker restart again and again. It should go on without the disk after the second time. Damage could also cost one partition, and not the process.
-   No test yet fills, damages or stalls a real file, and the recorded checks have not run with a small cache.
-4. **When memory and disk are both full,** all calls that grow anything are still refused, and not only those that would grow that worker. And a worker above 75% of its limit still drops its standbys.
-5. Prefetch a call's root when its preview arrives, a step or more before it is needed. Entities that a function finds as it runs are read one at a time.
-6. Timeouts for loads, and the coordinators' estimate of who has room, still assume that state fits in memory. Restarts and moves at 100M rows are unmeasured.
-7. Jobs, index builds and saving again read a whole partition for each batch of keys, and now do that from the disk, on the engine's thread.
-8. Metrics for the disk, a volume for it in the Helm chart, the page on sizing, the changelog, and a comparison with PostgreSQL.
-9. Sorted maps, and with them indexes and timers. Then cold values on the disk, parked calls, and old IDs in bulk, none of which is begun.
+1. **Sorted maps, indexes and timers stay in memory.** So do 9 bytes for each ID, and every entity with a large value, with more than a few entries, or with over 4 KB of short fields. One map of 6M entries still fills a worker of 1 GiB.
+2. **Some reads still wait in the step:** those of timers and jobs, of deferred calls, of copies for other workers, and of rollbacks. `posix_fadvise` can also wait, if the disk's queue is full.
+3. Jobs, index builds and saving again read a whole partition for each batch of keys, from the disk and on the engine's thread.
+4. Timeouts for loads, and the coordinators' estimate of who has room, still assume that state fits in memory. Restarts and moves at 100M rows are unmeasured.
+5. No test fills a real file system, and the recorded checks have not run with a small cache. `EPOCHWRIGHT_ROW_MEMORY` sets its size in KiB, and `EPOCHWRIGHT_DISK_DELAY` slows each read.
+6. A worker above 75% of its limit still drops its standbys.
+7. We have not compared it with PostgreSQL, nor profiled the bulk load.
