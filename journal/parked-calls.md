@@ -80,6 +80,11 @@ A parked *visit* also costs its epoch a second pass, so epochs had 3.8 steps ins
 | Each read from the disk takes 20 ms, and 2,000 calls a second miss: the p50 of the calls that do not | not measured | 12 ms, against 10 |
 | Instructions for a call of the sale | 45,661 | 46,119: 1.0% more |
 
+## What is tested
+
+Of 1,200 seeds with disks that stall, which parked 14,700 calls, one failed. In seed 2449473895, at 5d08488a, an audit of an old checkpoint missed some objects. It seems to have outlasted a handover, after which the next worker 0 cleaned the store.
+We did not trace it further. Each of four planted bugs is found within twenty seeds.
+
 ## What failed
 
 - **Parking with no room for values.** Workers of 320 MiB drop a value four epochs after it has come, which we think is before its call is back. Their test took about five minutes instead of under two, on a machine that was also much busier.
