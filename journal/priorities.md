@@ -81,7 +81,8 @@ These are 20,000 purchases a second on six workers. The old build's controls had
 | a bulk load that is marked as background, with at least 0.5 ms | 71, 139 | 7, 21 | 182,000 rows a second | 39,000 |
 | 1.5M timers at once | 74, 183 | 17, 39 | the last was 7 s late | 14 s |
 
-**Yielding halves the timers' rate, and they must run within 30 s.** So a worker yields only as far as all its pending timers could still run in 26 s. With 5M timers on six workers that leaves little room, and the purchases are delayed much as before.
+**Yielding halves the timers' rate, and they must run within 30 s.** So a worker yields only as far as all its pending timers could still run in 26 s. With 5M timers on six workers that leaves little room, and **the target of three times is missed.** The last ran 26.1 s late, and the purchases' p99 was 137 ms against 24 alone.
+Before, it was 170 to 240 ms for ten seconds. That run then stalled for a reason that we did not trace, and its last timer was 43 s late. The table's rows are from before this rule, and before the least work for background calls rose to 2 ms.
 To do better, a timer must get cheaper. Timers that are pending but not due count too, since the index cannot count those that are.
 
 ## `overloaded` for a call that ran
