@@ -90,3 +90,5 @@ These come from [the logs of those runs](where-the-time-goes.md#what-stands-in-t
 
 The cluster's tests, five of the engine's suites with the serial oracle, and the simulator's quick tests pass. Not run: the simulator's slow seeds, any test with real processes, and the search for planted bugs, of which two were planted anew.
 The tests of helpers matter most for change 7. Change 6 alters what workers tell each other in a recovery, and the protocol's record was not checked.
+
+Later, at ce73e74d, the simulator's slow seeds for owners and standbys, the protocol's record, and the tests of helpers, handovers and teams on real processes all passed. [The next entry](quick-handovers.md) follows up what remained.

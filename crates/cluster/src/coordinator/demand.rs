@@ -51,6 +51,7 @@ pub(super) struct Demand {
     last_gap: Duration,
     last_pace: Pace,
     owners_changed: Duration,
+    cuts_in_view: usize,
     /// Until then the owners may be catching up.
     excused_until: Duration,
     /// The work of all owners together, in workers.
@@ -77,6 +78,7 @@ impl Demand {
         self.last_running =
             cut.pace.run_micros as f32 / cut.pace.took().max(gap).as_micros().max(1) as f32;
 
+        self.cuts_in_view += 1;
         let before = std::mem::replace(&mut self.last_pace, cut.pace);
         if before.calls > 0 && gap > TUNING.detection.stall + 3 * before.took() {
             self.excused_until = self.excused_until.max(now + gap.min(TUNING.detection.standstill));
@@ -99,7 +101,7 @@ impl Demand {
             self.note_strain(now);
         }
         self.recent.clear();
-        self.span = Duration::ZERO;
+        (self.span, self.cuts_in_view) = (Duration::ZERO, 0);
         (self.owners_changed, self.excused_until) = (now, now + TUNING.detection.standstill);
     }
 
@@ -152,7 +154,7 @@ impl Demand {
     /// tell sooner. The first epochs of a view have a backlog, and say nothing.
     pub(super) fn overrun(&self, now: Duration, usual: f32, excess: f32) -> f32 {
         let pace = self.last_pace;
-        if pace.calls == 0 || now - self.owners_changed < TUNING.detection.pulse {
+        if pace.calls == 0 || self.cuts_in_view < EPOCHS {
             return 0.0;
         }
         let gap = self.last_gap.max(now - self.last_cut) * u32::from(self.is_heavy());

@@ -577,3 +577,16 @@ fn a_mildly_late_owner_goes_only_if_the_epochs_show_it() {
     load(&mut rig, 32_000);
     assert_eq!((rig.run(500), owning(&rig).contains(&late), rig.run(5000)), (1, false, 0));
 }
+
+#[test]
+fn an_heir_is_not_charged_for_the_long_epochs_of_its_backlog() {
+    let (mut rig, late) = narrow_and_loaded();
+    let team = team_of(&rig, late);
+    delay(&mut rig, late, 12);
+    load(&mut rig, 100_000);
+    assert!((0..30).any(|_| rig.run(10) == 1));
+    let heir = owning(&rig).into_iter().find(|it| team.contains(it)).unwrap();
+    delay(&mut rig, heir, 8);
+    rig.has_short_epochs = false;
+    assert_eq!((rig.run(400), rig.run(600)), (0, 1));
+}
