@@ -40,6 +40,8 @@ const PLACED: u64 = 400_000;
 const CALLERS: u64 = 500_000;
 /// From this one on, functions run in helpers, and seem slow at random.
 const SLOW: u64 = 600_000;
+/// From this one on, any conflict over a result brings forecasts. One seed in five has helpers.
+const FORECASTS: u64 = 700_000;
 
 /// From this one on, epochs skip their openings where they may. The applications are those of the seeds that are
 /// so much lower.
@@ -58,6 +60,7 @@ struct History {
     fingerprint: u64,
     /// The visits that reached their entities only as a sum.
     summed: u64,
+    forecasts: u64,
     /// The runs in epochs without an opening.
     unopened_runs: u64,
     /// The live state that was on the disk at the end.
@@ -140,14 +143,18 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
     let rng = &mut SeededRng(seed);
     let mut cluster =
         Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
-            _ if seed >= SLOW => {
+            rest if seed >= SLOW && (seed < FORECASTS || rest == 4) => {
                 let helpers = RandomHelpers::new(application.clone(), rng.roll());
                 Box::new(HelpedMonitor { helpers, ticks: 0.into() })
             }
             0 | 1 => Box::new(ErraticMonitor(RefCell::new((SeededRng(seed), Duration::ZERO)))),
             _ => Box::new(Unmonitored),
         });
-    let retention = Retention { is_eager_to_grant: seed >= ESCROW, ..Retention::default() };
+    let retention = Retention {
+        is_eager_to_grant: seed >= ESCROW,
+        is_eager_to_forecast: seed >= FORECASTS,
+        ..Retention::default()
+    };
     cluster.engines.iter_mut().for_each(|engine| engine.retain(retention));
     cluster.disk = is_on_disk.then(unreliable_disk);
     cluster
@@ -181,6 +188,15 @@ fn record(seed: u64, workers: u16) -> History {
     // Few large epochs leave no call deferred.
     let fewer = if skips_openings { 1 + seed % 8 } else { 1 };
     let (random, max_calls) = match seed {
+        FORECASTS.. => {
+            let random = match seed % 11 {
+                0..3 => any_kind(seed),
+                3 => RandomApplication::with_allocators(seed).with_tiny_limit(seed),
+                4 => RandomApplication::with_allocators(seed).placed_by_prefix(seed),
+                _ => RandomApplication::with_allocators(seed),
+            };
+            (Arc::new(random.with_callers(seed)), [8, 20, 60][seed as usize / 7 % 3])
+        }
         SLOW.. => (Arc::new(any_kind(seed).with_callers(seed)), [4, 12, 40][seed as usize / 7 % 3]),
         CALLERS.. => (Arc::new(any_kind(seed).with_callers(seed)), 60),
         PLACED.. => (Arc::new(any_kind(seed).placed_by_prefix(seed)), 60),
@@ -215,13 +231,15 @@ fn record(seed: u64, workers: u16) -> History {
     let application: Arc<dyn Application> = random.clone();
     let (mut cluster, rng) = (cluster(&application, workers, seed | on_disk), &mut SeededRng(seed));
     cluster.skips_openings = skips_openings;
-    let (requests, epochs, fingerprint, summed, unopened_runs, spilled_bytes) = Default::default();
+    let (requests, epochs, fingerprint, summed, forecasts, unopened_runs, spilled_bytes) =
+        Default::default();
     let mut history = History {
         application,
         requests,
         epochs,
         fingerprint,
         summed,
+        forecasts,
         unopened_runs,
         spilled_bytes,
     };
@@ -270,6 +288,7 @@ fn record(seed: u64, workers: u16) -> History {
         let unopened = reports.iter().filter(|report| report.stats.skipped_opening);
         history.unopened_runs += unopened.map(|report| report.stats.runs).sum::<u64>();
         history.summed += reports.iter().map(|report| report.stats.summed).sum::<u64>();
+        history.forecasts += reports.iter().map(|report| report.stats.forecasts).sum::<u64>();
         history.epochs.push((input, Outcome::of(&reports)));
         assert!(cluster.epoch < 500, "seed {seed}: some transaction never finishes");
     }
@@ -332,6 +351,19 @@ fn slow_calls_give_the_serial_replies_and_the_usual_digest() {
         check_against_oracle(&history, seed);
         check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
     }
+}
+
+/// A replay has no forecasts.
+#[test]
+fn calls_on_forecasts_give_the_serial_replies_and_the_usual_digest() {
+    let mut forecasts = 0;
+    for seed in FORECASTS..FORECASTS + 500 {
+        let history = record(seed + seed / 21 % 2 * UNOPENED, 2 + seed as u16 % 4);
+        check_against_oracle(&history, seed);
+        check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
+        forecasts += history.forecasts;
+    }
+    assert!(forecasts > 5_000, "only {forecasts} visits had forecasts");
 }
 
 /// A replay begins with no predictions, and has other placements.

@@ -107,6 +107,8 @@ pub const FEW_SHARDS_SEEDS: u64 = 1 << 27;
 pub const CRAMPED_SEEDS: u64 = 1 << 29;
 /// In seeds with this bit, most types are placed by a prefix of their keys.
 pub const PLACED_SEEDS: u64 = 1 << 30;
+/// In seeds with this bit, most calls use the answer of a hot entity, and get forecasts of it at once.
+pub const FORECAST_SEEDS: u64 = 1 << 22;
 /// In seeds with this bit, most calls come from the public, and functions ask who began their transactions.
 pub const CALLER_SEEDS: u64 = 1 << 26;
 /// In seeds with this bit, workers have the memory for standbys, and some faults aim at those.

@@ -13,7 +13,7 @@ use futures::future::{join, join_all};
 
 use crate::additions::nudge_clocks;
 use crate::world::World;
-use crate::{FEW_SHARDS_SEEDS, Run, events, scenario, timers};
+use crate::{FEW_SHARDS_SEEDS, FORECAST_SEEDS, Run, events, scenario, timers};
 
 /// The batches of one stream, and the streams of a run, since each call costs it time.
 const BATCHES: usize = 60;
@@ -21,9 +21,11 @@ const STREAMS: usize = 8;
 
 /// Runs one seed. `trace` prints what happens.
 pub fn streams(seed: u64, trace: bool) -> Run {
-    let has_timers = seed.is_multiple_of(4);
+    let has_allocators = seed & FORECAST_SEEDS != 0;
+    let has_timers = seed.is_multiple_of(4) && !has_allocators;
     let configure = |world: &mut World| {
         match seed % 4 {
+            _ if has_allocators => {}
             0 => timers::add_timers(world, seed),
             1 => world.application = Arc::new(RandomApplication::with_purchases(seed)),
             2 => world.application = Arc::new(RandomApplication::with_sums(seed)),

@@ -92,6 +92,11 @@ impl World {
             config.hand_over_often(&mut aside);
         }
         let application = match config.hot_calls {
+            _ if seed & crate::FORECAST_SEEDS != 0 => {
+                config.settings.retention.is_eager_to_forecast = true;
+                (config.batch_calls, config.has_cheap_calls) = (12, true);
+                RandomApplication::with_allocators(rng.roll())
+            }
             _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),
                 _ => RandomApplication::with_maps(rng.roll()).with_tiny_limit(rng.roll()),

@@ -81,6 +81,17 @@ fn entities_in_escrow_keep_every_promise() {
 }
 
 #[test]
+fn calls_on_forecasts_keep_every_promise() {
+    use epochwright_sim::{FORECAST_SEEDS, HANDOVER_SEEDS};
+    for first in [FORECAST_SEEDS, FORECAST_SEEDS | HANDOVER_SEEDS | ROOMY_SEEDS] {
+        let survey = survey_of(epochwright_sim::streams, first..first + 16, 5);
+        assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+        let counts = survey.counts;
+        assert!(counts["epochs with forecasts"] >= 100, "{counts:#?}");
+    }
+}
+
+#[test]
 fn epochs_without_an_opening_keep_every_promise() {
     for first in [0, epochwright_sim::HANDOVER_SEEDS | ROOMY_SEEDS] {
         let survey = survey_of(epochwright_sim::streams, first..first + 32, 5);

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::budget::{Budget, BudgetKey};
+use super::intents::{IntendedVisit, Intent};
 use super::policy::{self, DeferReason};
 use crate::commit::{Context, Emitter};
 use crate::model::event::Emissions;
@@ -53,6 +54,8 @@ pub(crate) struct Attempt {
     pub(crate) refusal: Option<Answer<'static>>,
     /// The entities that it touched, if the next epoch or the plan may need them.
     pub(crate) footprint: Footprint,
+    /// What its latest run did at allocators.
+    pub(super) intent: Option<Box<Intent>>,
     /// It finished in the epoch that this one replays.
     pub(super) must_finish: bool,
     /// It may have hung or killed a worker, so it must not run on guessed state.
@@ -169,6 +172,7 @@ impl Attempt {
             is_blocked: false,
             refusal: None,
             footprint: Footprint::default(),
+            intent: None,
             must_finish,
             is_suspect,
             is_slow: false,
@@ -198,9 +202,15 @@ impl Attempt {
         self.footprint.iter().chain(root)
     }
 
+    pub(crate) fn forecast_requests(&self) -> impl Iterator<Item = IntendedVisit<'_>> {
+        let intent = self.intent.as_ref().filter(|_| self.status == Status::Deferred(Lane::Retry));
+        intent.into_iter().flat_map(|intent| intent.requests(&self.transaction))
+    }
+
     /// Decides whether the transaction gets a second dry run in this epoch.
     pub(super) fn plan_second_dry_run(&mut self, cx: &Context) -> Option<SecondDryRun> {
-        let Status::Deferred(lane) = self.status else { return None };
+        let (Status::Deferred(lane), None) = (&self.status, &self.intent) else { return None };
+        let lane = *lane;
         self.second_dry_run =
             match self.lacks && !self.is_suspect && !self.is_slow && !self.is_spared_dry_runs(cx) {
                 true if cx.policy.peeks(&self.transaction, lane) => Some(SecondDryRun::WithCopies),
@@ -238,7 +248,13 @@ impl Attempt {
             self.refusal = Some(Answer::ShortOfMemory);
         }
         self.is_waiting = reason.is_wait();
-        self.has_only_spread = matches!(reason, DeferReason::Spreads);
+        // The serial lane lets go of an entity only if no calls follow it there.
+        let root = &self.transaction.root;
+        let follows = cx.lent.has_root_of(&self.transaction)
+            && !cx.policy.allocators.is_reserved(root.hash());
+        self.intent.take_if(|_| !reason.is_conflict() || follows);
+        self.transaction.history.intents += u8::from(self.intent.is_some());
+        self.has_only_spread = matches!(reason, DeferReason::Spreads) && self.intent.is_none();
         self.only_waits = matches!(reason, DeferReason::Failed(Cause::Slow))
             && is_at_hand(&self.footprint, cx.state);
         if self.is_waiting {
@@ -249,6 +265,9 @@ impl Attempt {
         self.status = match self.must_finish {
             true => Status::Ready,
             false if self.is_over_limit || self.transaction.is_out_of_time() => Status::SetAside,
+            false if self.intent.is_some() && !self.is_slow => {
+                policy::defer(self.transaction.order, Lane::Retry)
+            }
             false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
                 Status::Deferred(_) if cx.policy.slow_flows.contains(&self.transaction.flow()) => {
                     Status::Deferred(Lane::Serial)
@@ -462,6 +481,11 @@ impl Attempt {
             self.learn(run, None, &mut missing, cx);
             return Err(missing);
         }
+        if Intent::of(&run, &self.transaction, cx).is_some() {
+            // A forecast will show more than dry runs could.
+            self.learn(run, None, &mut missing, cx);
+            return Err(missing);
+        }
         scratch.lacking.insert(kind);
         let is_behind =
             may_dry_run && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
@@ -538,6 +562,7 @@ impl Attempt {
         cx: &mut Context,
     ) {
         self.footprint.add(&run);
+        self.intent = Intent::of(&run, &self.transaction, cx);
         self.lacks |= run.outcome.is_none() && run.detour.is_none();
         if run.detour.is_some() || self.transaction.history.insists {
             self.note_detour(&run, missing, cx);

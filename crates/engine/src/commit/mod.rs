@@ -22,7 +22,8 @@
 //!
 //! **Defer.** A deferred transaction is ordered before all new ones, and gets copies of the
 //! entities that it touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012).
-//! At first it runs at its root again. If it keeps conflicting it moves to the [serial
+//! At first it runs at its root again. If it uses the answer of a hot entity, it gets a [forecast](forecasts)
+//! of that. If it keeps conflicting it moves to the [serial
 //! lane](serial), which is ordered before everything else and runs in the same steps. Transactions
 //! that might conflict there go to the same worker, and others to different workers: see
 //! [sublanes](crate::step::sublanes).
@@ -43,6 +44,7 @@
 //! others, so it hands whatever it could not finish to one *serial worker*, which takes as many
 //! steps as it needs.
 
+mod allocators;
 mod attempt;
 mod budget;
 mod context;
@@ -51,9 +53,11 @@ mod diagnostics;
 mod entities;
 mod escrow;
 mod failures;
+mod forecasts;
 mod grantor;
 mod groups;
 mod huge_writes;
+mod intents;
 mod loans;
 mod optimistic;
 mod parking;
@@ -65,6 +69,7 @@ mod topics;
 mod visits;
 mod write_room;
 
+pub(crate) use allocators::Allocators;
 use attempt::SecondDryRun;
 pub(crate) use attempt::{Attempt, Status};
 pub(crate) use budget::{Budget, BudgetKey};
@@ -75,7 +80,9 @@ pub(crate) use copies::Copy;
 pub(crate) use diagnostics::Diagnostics;
 use entities::Entities;
 use escrow::Escrow;
+pub(crate) use forecasts::Forecast;
 use groups::PackedGroup;
+pub(crate) use intents::IntendedVisit;
 pub(crate) use loans::{Borrower, Lent, Loans};
 use loans::{LoanBudget, ReplayRoom, Right};
 use optimistic::Optimistic;
@@ -128,7 +135,12 @@ pub(crate) enum Message<'a> {
     Await(KeyRef<'a>, CopyExtent),
     /// A message batch for the owner of some IDs, in an epoch without an [opening](crate::epoch::opening).
     Requests(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// To an entity's owner: would this visit of a deferred transaction [abort](intents)?
+    Probe(IntendedVisit<'a>),
+    WouldAbort(Order),
 }
+
+type Peek<'a> = (WorkerIndex, Lane, KeyRef<'a>, Spans<'a>);
 
 /// The entities whose large values should be in memory before these message batches are answered.
 pub(crate) fn awaited_values<'a>(
@@ -195,7 +207,7 @@ impl Commit {
     /// Runs the transactions that were sent to this worker.
     pub(crate) fn start(
         transactions: &[PackedTransaction],
-        copies: &[Copy],
+        (copies, forecasts): (&[Copy], &[Forecast]),
         grants: Vec<Grant>,
         cx: &mut Context,
     ) -> (Self, StepActivity) {
@@ -219,13 +231,17 @@ impl Commit {
         }
         serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
         commit.serial.step(cx);
-        commit.optimistic.run(optimistic, &mut commit.entities, cx);
+        let mut all_forecasts = std::mem::take(&mut cx.lent.forecasts);
+        forecasts.iter().for_each(|forecast| all_forecasts.receive(forecast));
+        let has_forecast = all_forecasts.begin(&mut commit.entities, cx.state);
+        commit.optimistic.run(optimistic, all_forecasts, &mut commit.entities, cx);
         if !commit.serial.is_busy() {
             commit.prepare_second_dry_run(cx);
         }
-        // Only a pass finds the transactions that have seen an entity in escrow.
+        // Only a pass finds the transactions that have seen an entity in escrow, or a wrong forecast.
         let has_granted = commit.optimistic.escrow.own().next().is_some();
-        let activity = if has_granted { StepActivity::Active } else { commit.activity(cx) };
+        let needs_pass = has_granted || has_forecast;
+        let activity = if needs_pass { StepActivity::Active } else { commit.activity(cx) };
         (commit, activity)
     }
 
@@ -240,7 +256,7 @@ impl Commit {
         summary: &StepSummary,
         cx: &mut Context,
     ) -> StepActivity {
-        let peeks = self.receive(message_batches, cx);
+        let (peeks, probes) = self.receive(message_batches, cx);
         self.optimistic.hear(summary);
         cx.policy.note_late_failures(&summary.late_failures);
         let held_the_lane = self.serial.is_busy() && matches!(self.phase, Phase::Running);
@@ -252,6 +268,9 @@ impl Commit {
             _ if summary.quiet == cx.state.placement.workers => self.hand_over_remainder(cx),
             Phase::Running => self.pass(1, summary, cx),
             Phase::Checking(passes) => self.pass(passes + 1, summary, cx),
+        }
+        if !probes.is_empty() {
+            intents::answer_probes(&probes, cx);
         }
         let mut room = LoanBudget::new(cx.state);
         for (from, lane, key, spans) in peeks {
@@ -423,13 +442,13 @@ impl Commit {
         cx.outbox.summary.serial_busy = true;
     }
 
-    /// Returns the peeks, with their senders.
+    /// Returns the peeks and the probes, with their senders.
     fn receive<'a>(
         &mut self,
         message_batches: &'a [PeerBatch],
         cx: &mut Context,
-    ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>, Spans<'a>)> {
-        let (mut peeks, mut returned) = (Vec::new(), 0);
+    ) -> (Vec<Peek<'a>>, Vec<(WorkerIndex, IntendedVisit<'a>)>) {
+        let (mut peeks, mut probes, mut returned) = (Vec::new(), Vec::new(), 0);
         let (is_replay, mut room) = (cx.directives.is_replay(), ReplayRoom::new(cx.state));
         let (mut visits, mut groups, mut loans) = (Vec::new(), Vec::new(), Loans::default());
         for (from, message) in messages(message_batches) {
@@ -454,6 +473,8 @@ impl Commit {
                     loans.ask(Borrower::Serial(sublane), copy_request)
                 }
                 Message::Peek(lane, key, spans) => peeks.push((from, lane, key, spans)),
+                Message::Probe(probe) => probes.push((from, probe)),
+                Message::WouldAbort(order) => self.optimistic.expect_abort(order, cx),
                 Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
                 Message::Return(key, row) => {
                     returned += row.bytes();
@@ -473,7 +494,7 @@ impl Commit {
         self.optimistic.receive(&visits, &mut self.entities, cx.state);
         self.optimistic.receive_groups(&groups, &mut self.entities, cx);
         loans.lend_now(&mut self.entities, cx);
-        peeks
+        (peeks, probes)
     }
 }
 

@@ -7,7 +7,9 @@ use super::copies::Copies;
 use super::entities::{Entities, Entity};
 use super::escrow::Escrow;
 use super::failures::Failures;
+use super::forecasts::{Forecasts, Replaced};
 use super::groups::{Groups, Outgoing, PackedGroup};
+use super::intents::Intent;
 use super::pass::{Pass, PassInput, Rules};
 use super::policy::DeferReason;
 use super::visits::{
@@ -59,6 +61,7 @@ impl Optimistic {
     pub(super) fn run(
         &mut self,
         transactions: &[PackedTransaction],
+        mut forecasts: Forecasts,
         entities: &mut Entities,
         cx: &mut Context,
     ) {
@@ -102,17 +105,22 @@ impl Optimistic {
                 sent: 0..0,
             });
             let began = budget.since;
+            forecasts.put_in(order, (entities, &mut self.copies), cx.state);
             let attempt = &mut local.attempt;
             let run = match cx.policy.parking.has_cold_rows() && attempt.may_park(cx) {
                 true => self.first_run_or_park(attempt, scratch, budget, entities, cx),
                 false => {
-                    self.first_run(attempt, &mut view(entities, &self.copies), scratch, budget, cx)
+                    let view = &mut view(entities, &self.copies);
+                    self.first_run(attempt, &forecasts.replaced, view, scratch, budget, cx)
                 }
             };
             if let Some(run) = run {
                 let is_slow = budget.since - began > TUNING.commit.slow_run
                     && !cx.runner.slow.knows((request, None));
                 self.adopt(local, run, is_slow, entities, cx);
+            }
+            while let Some(replaced) = forecasts.replaced.pop() {
+                replaced.put_back(entities, &mut self.copies);
             }
         }
         self.local = all;
@@ -132,7 +140,7 @@ impl Optimistic {
         let (root, mut cold) = (attempt.transaction.root.hash(), Vec::new());
         let usual = &mut view(entities, &self.copies);
         if attempt.status != Status::Ready || attempt.is_suspect {
-            return self.first_run(attempt, usual, scratch, budget, cx);
+            return self.first_run(attempt, &[], usual, scratch, budget, cx);
         }
         if cx.policy.parking.fetch(root, cx.state) {
             let mut patience = cx.policy.parking.patience;
@@ -141,7 +149,7 @@ impl Optimistic {
                 cold.extend(is_cold.then_some(key.hash()));
                 if is_cold { None } else { usual(key, state) }
             };
-            let run = self.first_run(attempt, view, scratch, budget, cx);
+            let run = self.first_run(attempt, &[], view, scratch, budget, cx);
             cx.policy.parking.patience = patience;
             if cold.is_empty() {
                 return run;
@@ -160,6 +168,7 @@ impl Optimistic {
     fn first_run(
         &self,
         attempt: &mut Attempt,
+        forecasts: &[Replaced],
         view: &mut impl View,
         scratch: &mut Scratch,
         budget: &mut Budget,
@@ -170,7 +179,11 @@ impl Optimistic {
             return None;
         }
         let writer = Writer::run(&attempt.transaction);
-        let reason = match budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)) {
+        let admitted = match forecasts {
+            [_, ..] if budget.has_room_for_forecast(attempt.budget_key()) => Ok(()),
+            _ => budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)),
+        };
+        let reason = match admitted {
             Err(cause) => DeferReason::Failed(cause),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
                 Ok(run) if cx.policy.holds_back(writer, run.removed_bytes(), run.output) => {
@@ -182,7 +195,22 @@ impl Optimistic {
                     cx.runner.discard(run);
                     DeferReason::Failed(Cause::Crowded)
                 }
-                Ok(run) if !attempt.transaction.history.must_free => return Some(run),
+                Ok(run) if !attempt.transaction.history.must_free => {
+                    if cx.policy.allocators.are_none() {
+                        return Some(run);
+                    }
+                    attempt.intent = Intent::of(&run, &attempt.transaction, cx);
+                    let (intent, lane) =
+                        (attempt.intent.as_mut(), attempt.transaction.order.lane());
+                    let Some(intent) = intent.filter(|it| it.jumps_the_queue(lane, forecasts, cx))
+                    else {
+                        return Some(run);
+                    };
+                    intent.send_probes(&run, &attempt.transaction, cx);
+                    attempt.footprint.add(&run);
+                    cx.runner.discard(run);
+                    DeferReason::Failed(Cause::Conflict)
+                }
                 Ok(run) => {
                     let frees = run.frees_memory(|key| view(key, cx.state));
                     let is_whole = run.touches.iter().all(|(_, touch)| touch.copy.is_some());
@@ -370,6 +398,14 @@ impl Optimistic {
         {
             *outcome = Err(Box::new(abort));
         }
+    }
+
+    /// Takes the answer to a deferred transaction's probe.
+    pub(super) fn expect_abort(&mut self, order: Order, cx: &mut Context) {
+        let attempt =
+            &mut self.find(order).expect("a probe comes from the worker that ran it").attempt;
+        attempt.intent.iter_mut().for_each(|intent| intent.aborts = true);
+        cx.policy.allocators.note_abort(attempt.transaction.function);
     }
 
     pub(super) fn pass(&mut self, rules: Rules, entities: &mut Entities, cx: &mut Context) {

@@ -107,6 +107,8 @@ pub(crate) struct DeferralHistory {
     pub(crate) is_slow: bool,
     /// It has kept losing that work, and runs in the step.
     pub(crate) insists: bool,
+    /// The epochs after which it has waited for a [forecast](crate::commit::Forecast).
+    pub(crate) intents: u8,
 }
 
 #[derive(Debug)]

@@ -60,6 +60,12 @@ impl TouchedEntity {
         self.has_writer.0 || self.written().is_some()
     }
 
+    /// Whether a caller has used a result that the same call might not get again.
+    pub(crate) fn may_change_its_answer(&self) -> bool {
+        let reads = self.accesses.relied_on(true).filter(|_| self.accesses.is_known());
+        self.is_read && !reads.zip(self.written()).is_some_and(|(reads, row)| reads.hold(row))
+    }
+
     pub(crate) fn written(&self) -> Option<&Row> {
         self.copy.as_ref().filter(|copy| copy.revision > 0).map(|copy| &copy.row)
     }

@@ -222,6 +222,38 @@ impl RandomApplication {
         application.auditing_maps()
     }
 
+    /// One whose calls mostly use the answer of a hot entity that each of them changes. The answer chooses their
+    /// other entities, and some of those refuse.
+    pub fn with_allocators(seed: u64) -> Self {
+        let rng = &mut SeededRng(!seed);
+        let application =
+            if seed.is_multiple_of(2) { Self::with_maps } else { Self::with_counters };
+        let mut application =
+            Self { favourite: Some(5), has_hot_entities: true, ..application(seed) };
+        let call = |function, result_used| Statement::Call {
+            function: FunctionId(function),
+            own_key: false,
+            result_used,
+            swallows_errors: false,
+        };
+        let mut allocate = vec![Statement::Mix(FieldId(2))];
+        allocate.extend((0..rng.below(3)).map(|_| match rng.below(8) {
+            0..3 => Statement::Map(MapStatement::draw(rng)),
+            3 => Statement::Fill(FieldId(0)),
+            4 => Statement::Emit,
+            5 => call(3, false),
+            _ => statement(rng),
+        }));
+        let pay = vec![Statement::Refuse(5 + rng.below(100)), counting_statement(rng)];
+        let mut buy =
+            vec![call(3, false), call(2, true), call(3, false), call(2, true), statement(rng)];
+        let mut places = 0..;
+        buy.retain(|_| places.next() == Some(1) || rng.below(2) == 0);
+        (application.bodies[2], application.bodies[3], application.bodies[5]) =
+            (allocate, pay, buy);
+        application
+    }
+
     /// One whose entities are often deleted. Every other seed gives one that also has counters.
     pub fn with_deletions(seed: u64) -> Self {
         let has_hot_entities = seed.is_multiple_of(2);

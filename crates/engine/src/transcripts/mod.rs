@@ -128,6 +128,9 @@ impl Script {
                 dispatch::Message::Copy(copy) => {
                     lines.push(format!("copies {} to w{to}", name(copy.key)))
                 }
+                dispatch::Message::Forecast(forecast) => {
+                    lines.push(format!("forecasts {} for w{to}", name(forecast.key)))
+                }
                 dispatch::Message::Arrival(_) | dispatch::Message::InSerialLane(_) => {}
             }
         }
@@ -152,7 +155,9 @@ impl Script {
             Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),
             Message::Return(key, _) => Some(format!("returns {}", name(key))),
             Message::Await(key, _) => Some(format!("waits for the values of {}", name(key))),
+            Message::Probe(it) => Some(format!("probes {}", name(it.key))),
             Message::Aborted(..)
+            | Message::WouldAbort(_)
             | Message::Unfinished(_)
             | Message::Offer(_)
             | Message::Requests(_) => None,

@@ -1,6 +1,7 @@
 //! Hostile workloads on many engines: how many steps and epochs they take, and which calls they
 //! delay.
 
+mod allocators;
 mod bursts;
 mod cluster;
 pub mod node;

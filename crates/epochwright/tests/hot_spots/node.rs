@@ -119,6 +119,56 @@ impl Node {
         self.pay(to)
     }
 
+    /// The next number, unless `size` have been taken.
+    pub fn take(&mut self, size: u64) -> Option<u64> {
+        (self.value < size).then(|| {
+            self.value += 1;
+            self.value
+        })
+    }
+
+    /// Buys a number from the first pool that has one left. A key that ends in `!` cannot pay.
+    pub fn buy(&mut self, size: u64) -> Result<u64> {
+        let mut pool = 0;
+        let number = loop {
+            match self.entity::<Node>(&format!("pool {pool}")).take(size)? {
+                Some(number) => break pool * size + number,
+                None => pool += 1,
+            }
+        };
+        self.entity::<Node>(&format!("card of {}", self.key())).charge()?;
+        self.entity::<Node>(&format!("ticket {number}")).issue()?;
+        Ok(number)
+    }
+
+    pub fn title(&self) -> String {
+        self.title.clone()
+    }
+
+    pub fn rename(&mut self, title: String) {
+        self.title = title;
+    }
+
+    /// Uses an answer of an entity that it also writes, as a purchase does with a show's price.
+    pub fn visit(&mut self, show: &str) -> Result<()> {
+        self.text = self.entity::<Node>(show).title()?;
+        self.entity::<Node>(show).add(1)
+    }
+
+    pub fn charge(&mut self) -> Result<()> {
+        if self.key().ends_with('!') {
+            return abort("declined", "");
+        }
+        self.value += 1;
+        Ok(())
+    }
+
+    pub fn issue(&mut self) -> Result<()> {
+        self.require_open()?;
+        self.value = 1;
+        Ok(())
+    }
+
     /// Each call needs the whole of the one before.
     pub fn entangle(&mut self, other: &str) -> Result<u64> {
         self.value = self.entity::<Node>(other).mix(self.value)?;

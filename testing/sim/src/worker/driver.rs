@@ -338,6 +338,9 @@ impl Driver {
                 if stats.serial > 0 {
                     world.count("epochs with a serial lane");
                 }
+                if stats.forecasts > 0 {
+                    world.count("epochs with forecasts");
+                }
                 if stats.summed > 0 {
                     world.count("epochs with sums from escrow");
                 }

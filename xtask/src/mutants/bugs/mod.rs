@@ -10,6 +10,7 @@ mod detection;
 mod disks;
 mod escrow;
 mod events;
+mod forecasts;
 mod handovers;
 mod held_replies;
 mod indexes;
@@ -76,6 +77,7 @@ pub(super) const AREAS: &[Area] = &[
     commit::AREA,
     escrow::AREA,
     predictions::AREA,
+    forecasts::AREA,
     slow::AREA,
     log_lines::AREA,
     timer_queues::AREA,

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Span;
+use super::tree::is_below;
 
 /// The keys that are at least `low` and below `high`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +55,7 @@ impl Intervals {
     }
 
     fn around(&self, key: &[u8]) -> Option<&Interval> {
-        let before = self.0[..self.0.partition_point(|it| *it.low <= *key)].last();
+        let before = self.0[..self.0.partition_point(|it| !is_below(key, &it.low))].last();
         before.filter(|it| it.high.as_deref().is_none_or(|end| key < end))
     }
 }

@@ -181,7 +181,10 @@ fn visit_span<'a>(tree: &'a Tree, span: Span, mut visit: impl tree::Visitor<'a>)
     let mut left = span.limit;
     let visit = |key: &'a [u8], value| {
         left -= 1;
-        key >= span.low && span.high.is_none_or(|high| key < high) && visit(key, value) && left > 0
+        !tree::is_below(key, span.low)
+            && span.high.is_none_or(|high| key < high)
+            && visit(key, value)
+            && left > 0
     };
     if span.is_descending { tree.descend(span.high, visit) } else { tree.ascend(span.low, visit) }
 }

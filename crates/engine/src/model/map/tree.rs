@@ -10,6 +10,7 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::entries::{Unpack, pack};
@@ -108,9 +109,10 @@ impl Tree {
     /// An entry's leaf and value.
     fn find(&self, key: &[u8]) -> Option<(&Arc<[u8]>, &[u8])> {
         let mut node = self.root.as_ref()?;
+        let way = node.way_to(key);
         loop {
             match node {
-                Node::Branch(branch) => node = &branch.children[branch.child_for(key)],
+                Node::Branch(branch) => node = &branch.children[branch.child_for(way)],
                 Node::Leaf(leaf) => {
                     let (found, value) = Unpack(leaf).find(|(found, _)| *found >= key)?;
                     return (found == key).then_some((leaf, value));
@@ -129,7 +131,8 @@ impl Tree {
         self.len = self.len + usize::from(added.is_some()) - usize::from(removed.is_some());
         self.weight = self.weight + added.unwrap_or(0) - removed.unwrap_or(0);
         let root = self.root.take().unwrap_or_else(|| Node::Leaf(Arc::default()));
-        let mut nodes = root.put(key, value, true, &mut self.bytes);
+        let way = if removed.is_some() { root.way_to(key) } else { key };
+        let mut nodes = root.put((key, way), value, true, &mut self.bytes);
         self.root =
             if nodes.len() > 1 { Some(Node::branch(nodes.into_vec())) } else { nodes.pop() };
         while let Some(Node::Branch(root)) = &self.root
@@ -205,6 +208,9 @@ impl<'a, F: FnMut(&'a [u8], &'a [u8]) -> bool> Visitor<'a> for F {}
 impl Branch {
     /// The last child whose least key is at most `key`, or else the first child.
     fn child_for(&self, key: &[u8]) -> usize {
+        if key.is_empty() {
+            return 0;
+        }
         self.children[1..].partition_point(|child| child.least_key() <= key)
     }
 
@@ -242,6 +248,11 @@ impl Node {
         Unpack(self.first_leaf()).next().expect("no leaf is empty").0
     }
 
+    /// A key that leads to the same leaf. For a queue's next entry that is the empty one, which needs no comparison.
+    fn way_to<'a>(&self, key: &'a [u8]) -> &'a [u8] {
+        if self.height() > 1 && self.least_key() == key { &[] } else { key }
+    }
+
     pub(super) fn height(&self) -> u8 {
         match self {
             Self::Leaf(_) => 0,
@@ -273,16 +284,25 @@ impl Node {
     }
 
     /// `is_last` says that no node is to the right of this one. `bytes` is the tree's total.
-    fn put(self, key: &[u8], value: Option<&[u8]>, is_last: bool, bytes: &mut usize) -> Nodes {
+    fn put(
+        self,
+        (key, way): (&[u8], &[u8]),
+        value: Option<&[u8]>,
+        is_last: bool,
+        bytes: &mut usize,
+    ) -> Nodes {
         let mut shared = match self {
             Self::Leaf(leaf) => return put_in_leaf(&leaf, key, value, is_last, bytes),
             Self::Branch(shared) => shared,
         };
         let branch = Arc::make_mut(&mut shared);
-        let at = branch.child_for(key);
+        let at = branch.child_for(way);
         let is_last = is_last && at + 1 == branch.children.len();
-        let nodes = branch.children.remove(at).put(key, value, is_last, bytes);
-        branch.children.splice(at..at, nodes);
+        let nodes = branch.children.remove(at).put((key, way), value, is_last, bytes);
+        match nodes.into_iter().exactly_one() {
+            Ok(only) => branch.children.insert(at, only),
+            Err(nodes) => _ = branch.children.splice(at..at, nodes),
+        }
         if value.is_none() {
             branch.merge_around(at);
         }
@@ -301,7 +321,7 @@ impl Node {
     fn ascend<'a>(&'a self, low: &[u8], visit: &mut impl Visitor<'a>) -> ControlFlow<()> {
         match self {
             Self::Leaf(leaf) => {
-                let mut entries = Unpack(leaf).skip_while(|(key, _)| *key < low);
+                let mut entries = Unpack(leaf).skip_while(|(key, _)| is_below(key, low));
                 continue_if(entries.all(|(key, value)| visit(key, value)))
             }
             Self::Branch(branch) => {
@@ -326,6 +346,11 @@ impl Node {
             }
         }
     }
+}
+
+/// Most ranges begin at the empty key. Its pointer dangles, and a vectorized `memcmp` is slow with that.
+pub(super) fn is_below(key: &[u8], low: &[u8]) -> bool {
+    !low.is_empty() && key < low
 }
 
 fn continue_if(goes_on: bool) -> ControlFlow<()> {
