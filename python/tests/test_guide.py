@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from epochwright.testing import Kit
+
 GUIDE = Path(__file__).parent.parent.parent / "docs" / "guide" / "python.md"
 
 
@@ -59,3 +61,14 @@ def test_the_example_of_marks_works(tmp_path: Path, monkeypatch: pytest.MonkeyPa
     (tmp_path / "public_guide.py").write_text(example)
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("public_guide").test_a_fan_takes_a_seat()
+
+
+def test_the_recipes_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    examples = re.findall(r"```python\n(.*?)```", GUIDE.with_stem("recipes").read_text(), re.DOTALL)
+    (tmp_path / "recipes_guide.py").write_text("\n".join(examples))
+    monkeypatch.syspath_prepend(tmp_path)
+    recipes = importlib.import_module("recipes_guide")
+    kit = Kit(recipes.Cart, recipes.Section, recipes.Takings)
+    seats = [kit.entity(recipes.Cart, cart).buy("paris", 40) for cart in "ab"]
+    assert seats == ["0/1", "0/2"]
+    assert kit.entity(recipes.Takings, "paris").get() == 80

@@ -1,0 +1,64 @@
+# Forecasts: only the hot step is serial
+
+## The problem
+
+Two cases looked different, and had one cause.
+
+- **Ticket numbers.** A cart takes a number from a pool, charges a card and issues that ticket. One card in twenty is declined, which shifts every later number. Six workers finished 22,000 a second, and 12,000 with the best seat from a sorted map.
+- **A search.** Python fans walk 112 sections from the front until one has two seats. Of 2,500 a second, 630 finished, with a p99 of 26 s.
+
+We thought that the search found one more section in each epoch, and planned to fetch what the function's last runs had needed. `engine-bench` showed that it finds its keys in time: 98% of calls took at most four epochs.
+But all of them ended in the serial lane, after five to seven runs. A walk of 50 sections takes about 0.3 ms in Python, so that one core was full.
+
+## Options
+
+| option | |
+|---|---|
+| Leave the whole transaction in the serial lane | What we had. |
+| Run the whole transaction at the hot entity's owner, and validate its other visits in parallel | Not built. It would be `numbers-at-pool` below, plus one run at the root. It needs a new kind of visit, for roots. The owner would run every walk, which at the end of the search is over a core. |
+| The owner answers within the epoch, and roots go on | Not built. It adds two steps to every epoch of every other call, and two more for the declined cards. |
+| The owner sends answers, and no rows | Not built. It would run each call twice, and a function that emits or calls on could not have one. |
+| The owner forecasts each transaction's row. A transaction learns from a second run, on copies, whether it aborts | Built first. It takes three epochs and three runs. |
+| **The same, but it learns that from probes in its first epoch** | Built. |
+
+A forecast is only one more kind of predicted row, so the rules of validation did not change. One thing did: first runs see an owner's own entity as forecast, so such an epoch must make a pass.
+
+## In the engine alone
+
+    cargo run --release -p engine-bench -- time numbers,best-seats,search --workers 6 --epochs 60
+
+An epoch has 600 calls. The runs and epochs are counts for each call. The instructions and the critical path are from a build without link-time optimization, on a busy machine.
+
+| workload | serial lane: runs, epochs | a second run | **probes** |
+|---|--:|--:|--:|
+| `numbers` | 4.9, 3.1 | 3.0, 3.0 | 2.0, 2.0 |
+| `numbers-20-shows` | 4.8, 3.0 | 3.0, 3.0 | 2.0, 2.0 |
+| `two-numbers`, from two hot entities | 5.8, 3.5 | 2.0, 2.0 | 2.0, 2.0 |
+| `numbers-both-ways`, a quarter with the pool as root | 4.9, 3.1 | 12.2, 6.7 | 2.6, 2.2 |
+| `best-seats` | 6.0, 3.5 | 3.0, 3.0 | 2.0, 2.0 |
+| `search`, 60 calls an epoch and 252 seats a section | 5.7, 3.3 | 2.3, 2.3 | |
+| `numbers-at-pool`, for comparison | 2.0, 2.0 | the same | the same |
+
+The busiest worker of `numbers` had 3.1 times the mean worker's time in the serial lane, 3.8 times with the pool as root, and 1.4 times with forecasts. Probes add a fourth step to an epoch that has no other failures.
+`numbers-both-ways` gained from another change: a call whose root is the hot entity now gets a forecast too.
+
+**TPC-C and the shop gain nothing, and lose nothing.** Their counts are unchanged, as are those of `mixed`, `best-available` and the tight transfers. A warehouse's entities share a worker, and the shop's hot entity gives the same answer to all.
+SALE_COUNT
+
+## On real processes
+
+REAL
+
+## What went wrong
+
+- **Probes ran on the rows that the pass had left.** A ticket that had just been issued then made the probe abort, the forecasts went wrong, and that kept itself going: 77% of calls ended in the serial lane. Probes now see the epoch's first rows.
+- **A change of price made the shop's `terms` an allocator,** since a purchase uses its answer and writes the same show. `shop-repriced` went from 1.07 epochs a call to 2.02. A visit now counts only if it changes what its answer has read.
+- **Other runs must not get the row that the epoch found.** They would go on with a number that has just been given out, and a search would queue at a section that is promised to others.
+
+## What stands in the way
+
+- **A sorted map costs its owner twice.** It pops each entry for the forecast, and again to validate it, and each pop copies a path of the tree. In `best-seats` that raises the critical path from 7.3 to 12.4 µs a call. A pass that changed rows in place would have to give up the versions on which later passes rely.
+- **Forecasts serve one section in each epoch.** The calls that find it full ask for the next. With 48 seats a section and 60 calls an epoch, 89% of `search` falls back to the serial lane, and the slowest call takes 12 epochs where it took 6. The owner would need each call's whole path, and the rows along it.
+- **One transaction that does something else fails all after it.** A seat that comes back to an earlier section does that. With one return in 100 calls, half of `search-with-returns` falls back.
+- **A search is still quadratic.** Each call walks all the full sections twice.
+- **[A linked list](bugs/B2.md) gains nothing,** since its hot function needs another entity's result.
