@@ -87,6 +87,14 @@ class Proof:
 class Additions:
     def __init__(self, bits: int, is_signed: bool, places: list[tuple[CodeType, int]]) -> None: ...
 
+class Choice:
+    def __init__(
+        self,
+        heard: Callable[..., Any],
+        unheard: Callable[..., Any],
+        find_dropped: Callable[[CodeType], list[int]],
+    ) -> None: ...
+
 class Field:
     ids: list[int]
     default: bytes

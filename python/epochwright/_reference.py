@@ -6,21 +6,17 @@ Any other call counts as used, which costs time but is always right.
 """
 
 import dis
-import sys
 from collections.abc import Callable, Collection
-from types import CodeType, FrameType, MethodType, NoneType
+from types import CodeType, FrameType, NoneType
 from typing import TYPE_CHECKING, Any
 
-from ._native import call_with_full_limit
+from ._native import Choice
 from ._timer import timer_type
 
 if TYPE_CHECKING:
     from ._declaration import Function
 
-_MAX_CACHED_CALLERS = 10_000
 JUMPS = {*dis.hasjrel, *dis.hasjabs}
-#: By `id`, since hashing code is slow. Holding the code keeps its `id` from being reused.
-_dropped_calls: dict[int, tuple[CodeType, dict[int, str]]] = {}
 
 
 class Reference:
@@ -51,7 +47,7 @@ class Reference:
 
 def reference_type(entity: type, functions: Collection["Function"]) -> type[Reference]:
     methods = {
-        f.name: _caller(f, result_used=False) if f.result_type is NoneType else _Choice(f)
+        f.name: _caller(f, result_used=False) if f.result_type is NoneType else _choice(f)
         for f in functions
     }
     timer = timer_type(entity.__name__, {f.name: f.native for f in functions})
@@ -73,29 +69,15 @@ def is_call_between_entities(frame: FrameType) -> bool:
     return frame.f_globals is globals() and frame.f_code.co_name == "caller"
 
 
-class _Choice:
-    """A method that is chosen by the instruction that looks it up.
+def _choice(function: "Function") -> Choice:
+    """A method that tells the engine whether its caller uses the result."""
+    name = function.name
 
-    Looking at the instruction that *calls* it would go wrong: in `results.extend(map(ref.f, xs))`
-    that is a call whose own result is dropped.
-    """
+    def find_dropped(code: CodeType) -> list[int]:
+        return [offset for offset, called in dropped_calls(code).items() if called == name]
 
-    def __init__(self, function: "Function") -> None:
-        self._name = function.name
-        self._heard = _caller(function, result_used=True)
-        self._unheard = _caller(function, result_used=False)
-
-    def __get__(self, reference: Reference | None, owner: type) -> Any:
-        if reference is None:
-            return self._heard
-        frame = sys._getframe(1)
-        code = frame.f_code
-        if not (cached := _dropped_calls.get(code_id := id(code))):
-            if len(_dropped_calls) >= _MAX_CACHED_CALLERS:
-                _dropped_calls.clear()
-            cached = _dropped_calls[code_id] = (code, call_with_full_limit(dropped_calls, code))
-        dropped = cached[1].get(frame.f_lasti) == self._name
-        return MethodType(self._unheard if dropped else self._heard, reference)
+    heard, unheard = _caller(function, result_used=True), _caller(function, result_used=False)
+    return Choice(heard, unheard, find_dropped)
 
 
 def dropped_calls(code: CodeType) -> dict[int, str]:

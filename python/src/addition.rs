@@ -8,12 +8,13 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use epochwright_engine::{FieldId, IntegerField};
+use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::PyInt;
-use pyo3::{ffi, intern};
 
 use crate::field::Field;
 use crate::frame::Frame;
+use crate::interpreter::running_instruction;
 
 /// An integer field, and the instructions that read it only to add to it.
 #[pyclass(frozen, module = "epochwright._native")]
@@ -34,16 +35,8 @@ impl Additions {
 
 impl Additions {
     /// The field, if the running instruction is one of those.
-    #[allow(unsafe_code)]
     pub(crate) fn here(&self, py: Python<'_>, id: FieldId) -> PyResult<Option<IntegerField>> {
-        // SAFETY: this thread is attached, and the result is a borrowed reference or null.
-        let frame = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) };
-        let Some(frame) = frame else { return Ok(None) };
-        let offset: i32 = frame.getattr(intern!(py, "f_lasti"))?.extract()?;
-        // SAFETY: it is a frame, whose code is returned as a new reference. Reading `f_code` would be audited.
-        let code = unsafe {
-            Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame.as_ptr().cast()).cast())
-        };
+        let Some((code, offset)) = running_instruction(py)? else { return Ok(None) };
         let is_here = self.places.iter().any(|place| place.1 == offset && place.0.is(&code));
         Ok(is_here.then(|| IntegerField::new(id, self.bits, self.is_signed)))
     }

@@ -218,3 +218,16 @@ fn set_special_method(
         result
     }
 }
+
+/// The code object of the innermost Python frame, and the offset of its running instruction.
+#[allow(unsafe_code)]
+pub(crate) fn running_instruction(py: Python<'_>) -> PyResult<Option<(Bound<'_, PyAny>, i32)>> {
+    // SAFETY: this thread is attached, and the result is a borrowed reference or null.
+    let frame = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) };
+    let Some(frame) = frame else { return Ok(None) };
+    let offset: i32 = frame.getattr(pyo3::intern!(py, "f_lasti"))?.extract()?;
+    // SAFETY: it is a frame, whose code is returned as a new reference. Reading `f_code` would be audited.
+    let code =
+        unsafe { Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame.as_ptr().cast()).cast()) };
+    Ok(Some((code, offset)))
+}

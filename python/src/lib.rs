@@ -25,6 +25,7 @@ mod addition;
 mod application;
 mod cache;
 mod callers;
+mod choice;
 mod client;
 mod collisions;
 mod compare;
@@ -117,6 +118,7 @@ mod _native {
         addition::Additions,
         application::{Application, check_kept},
         cache::{Cache, keep_for_this_run},
+        choice::Choice,
         client::Connection,
         collisions::{collides, json_entries},
         compare::Comparer,
