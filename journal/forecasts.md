@@ -27,7 +27,7 @@ A forecast is only one more kind of predicted row, so the rules of validation di
 
     cargo run --release -p engine-bench -- time numbers,best-seats,search --workers 6 --epochs 60
 
-An epoch has 600 calls. The runs and epochs are counts for each call. The instructions and the critical path are from a build without link-time optimization, on a busy machine.
+An epoch has 600 calls. The runs and epochs are counts for each call. The instructions and the times are from a build without link-time optimization, on a busy machine.
 
 | workload | serial lane: runs, epochs | a second run | **probes** |
 |---|--:|--:|--:|
@@ -43,11 +43,29 @@ The busiest worker of `numbers` had 3.1 times the mean worker's time in the seri
 `numbers-both-ways` gained from another change: a call whose root is the hot entity now gets a forecast too.
 
 **TPC-C and the shop gain nothing, and lose nothing.** Their counts are unchanged, as are those of `mixed`, `best-available` and the tight transfers. A warehouse's entities share a worker, and the shop's hot entity gives the same answer to all.
-SALE_COUNT
+A call of the sale took 47,680 instructions with the first design, and 47,498 without it. That is 0.4% more, and it takes the same steps.
 
 ## On real processes
 
-REAL
+Six workers of a release build ran on a quiet machine of 32 cores, three times. Every answer was checked. "Before" is b852ea0f, from other runs on shared cores.
+The purchases beside the Rust loads are 20,000 a second. Their p50 was 5 to 6 ms alone, and 6 to 7 beside 60,000 calls a second that conflict with nothing.
+
+| offered a second | finished before | now | its p50 / p99, ms | the purchases' p50, ms |
+|---|--:|--:|--:|--:|
+| ticket numbers, 60,000 | 22,000 | all | 12 to 13 / 22 to 29 | 7, 8, 7 |
+| best seats, 60,000 | 12,000 | 49,000, 52,000, 57,700 | 76 to 89 / 176 to 819 | 24, 26, 25 |
+| ticket numbers in Python, 60,000 | | 39,500, 45,400, 41,200 | 73 to 82 / 186 to 193 | |
+| the search in Python, 2,500 | 630 | all | 13 to 15 / 679, 611, 83 | |
+
+So the numbers meet their target, which was 60,000 with the purchases' p50 at most doubled. **The best seats miss it, and the search missed its p99 of 250 ms in two runs of three.**
+We infer that the search runs short of CPU time in its last seconds, when each call walks 100 sections twice. A run that ended at 80 sections had a p99 of 59 ms.
+
+Two later changes aim at those misses, and are not in the table. A pop from the front of a sorted map no longer compares keys on its way down. And the choice of a Python call's route, which was about a fifth of the search's profile, is now native.
+
+## Testing
+
+`RandomApplication::with_allocators` runs against the oracle and a replay on 500 seeds, and in the simulator with faults and handovers. One conflict is enough for a forecast there.
+The oracle finds all four planted bugs, and the simulator three. It misses the epoch that ends without a pass.
 
 ## What went wrong
 
