@@ -18,7 +18,7 @@ But all of them ended in the serial lane, after five to seven runs. A walk of 50
 | Run the whole transaction at the hot entity's owner, and validate its other visits in parallel | Not built. It would be `numbers-at-pool` below, plus one run at the root. It needs a new kind of visit, for roots. The owner would run every walk, which at the end of the search is over a core. |
 | The owner answers within the epoch, and roots go on | Not built. It adds two steps to every epoch of every other call, and two more for the declined cards. |
 | The owner sends answers, and no rows | Not built. It would run each call twice, and a function that emits or calls on could not have one. |
-| The owner forecasts each transaction's row. A transaction learns from a second run, on copies, whether it aborts | Built first. It takes three epochs and three runs. |
+| The owner forecasts each transaction's row. A transaction learns from a second run, on copies, whether it aborts | Built first, in 11a5ebf5. It takes three epochs and three runs. |
 | **The same, but it learns that from probes in its first epoch** | Built. |
 
 A forecast is only one more kind of predicted row, so the rules of validation did not change. One thing did: first runs see an owner's own entity as forecast, so such an epoch must make a pass.
