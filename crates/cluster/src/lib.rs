@@ -51,6 +51,7 @@ pub use health::reports::{
 };
 pub use health::wait::{CheckpointPart, EngineState, Position, StoreTest, Wait};
 pub use held_replies::HeldReplies;
+pub use messages::copy::{CopyRequest, Image, Loan, PeerCopy, Transfer};
 pub use messages::feed::{FedOutput, FedParts, Feed, IndexedOutput, Subscription};
 pub use messages::handshake::Handshake;
 pub use messages::preview::Preview;

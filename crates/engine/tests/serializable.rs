@@ -12,7 +12,7 @@ use epochwright_engine::testing::{
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Disk, Engine, Epoch, EpochReport, GatewayId,
     Helpers, Input, Lockstep, Monitor, Partition, Placement, Position, QuarantineDecision, Reply,
-    Request, RequestHash, Retention, Running, Secret, Stamp, Unmonitored, Writes,
+    Request, RequestHash, Retention, Running, Secret, Stamp, Standby, Unmonitored, Writes,
 };
 
 const PARTITIONS: u32 = 32;
@@ -698,6 +698,73 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
         }
     }
     assert!(absent > 100, "only {absent} large values were absent");
+}
+
+#[test]
+fn an_image_gives_the_state_and_the_next_checkpoint_of_its_accepted_epoch() {
+    const BASE: Epoch = 1;
+    let mut absent = 0;
+    for seed in (3300..3360).chain(DELETING + 930..DELETING + 960).chain(MAPS + 1030..MAPS + 1060) {
+        let history = record(seed, 3);
+        let accepted = BASE + seed % history.epochs.len() as Epoch;
+        let [mut stopped, mut copied] = [(); 2].map(|()| cluster(&history.application, 3, seed));
+        let [mut expected, mut stored] = [Store::new(), Store::new()];
+        for (epoch, (input, _)) in (1..).zip(&history.epochs) {
+            copied.run(input);
+            if epoch <= accepted {
+                stopped.run(input);
+            }
+            if epoch == BASE {
+                expected.checkpoint(&mut stopped, BASE);
+                stored.checkpoint(&mut copied, BASE);
+                copied.engines.iter_mut().for_each(|it| it.release(BASE));
+            } else if (epoch + seed / 7).is_multiple_of(3) {
+                // It is never announced.
+                Store::new().checkpoint(&mut copied, epoch);
+            }
+            copied.engines.iter_mut().for_each(|it| it.set_savepoint(epoch, accepted.min(epoch)));
+        }
+        let count = PARTITIONS as usize;
+        let copy = |partition: &Partition| {
+            let image = partition.image(|| true).unwrap();
+            let empty = Partition::empty(partition.id(), Secret::PUBLIC);
+            Standby::from_image(empty, count, &image, accepted).unwrap()
+        };
+        for engine in &mut copied.engines {
+            let of_owner = Vec::from_iter(engine.partitions().map(copy));
+            engine.step_down(BASE, accepted);
+            for standby in of_owner {
+                assert!(standby.partition().image(|| false).is_none());
+                absent += standby.partition().absent_values().count();
+                let standby = if seed % 2 == 0 { copy(standby.partition()) } else { standby };
+                engine.promote(standby, BASE, None, accepted);
+            }
+        }
+        // A copy has no reply that the store has, and no such large value.
+        for engine in &mut stopped.engines {
+            engine.set_savepoint(accepted, accepted);
+            for mut standby in engine.step_down(BASE, accepted).0 {
+                standby.release(BASE);
+                engine.promote(standby, BASE, None, accepted);
+            }
+        }
+        let counts = |cluster: &Lockstep| {
+            let all = cluster.engines.iter().flat_map(Engine::partitions);
+            Vec::from_iter(all.map(|it| (it.old_ids(), it.live_bytes())))
+        };
+        assert_eq!(counts(&copied), counts(&stopped), "seed {seed}");
+        assert_eq!(copied.fingerprint(), stopped.fingerprint(), "seed {seed}");
+        let timers = |it: &Lockstep| Vec::from_iter(it.engines.iter().map(Engine::next_timer));
+        assert_eq!(timers(&copied), timers(&stopped), "seed {seed}");
+        expected.checkpoint(&mut stopped, accepted + 1);
+        stored.checkpoint(&mut copied, accepted + 1);
+        assert!(stored == expected, "seed {seed}: the checkpoints differ");
+        for cluster in [&mut copied, &mut stopped] {
+            cluster.engines.iter_mut().for_each(|engine| engine.roll_back(BASE));
+        }
+        assert_eq!(copied.fingerprint(), stopped.fingerprint(), "seed {seed}");
+    }
+    assert!(absent > 50, "only {absent} large values were absent");
 }
 
 #[test]

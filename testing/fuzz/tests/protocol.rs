@@ -12,8 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_cluster::worker::{PeerFrame, PeerMessage};
 use epochwright_cluster::{
-    ControlRecord, Handshake, Heartbeat, HeartbeatAnswer, Preview, ReadBatch, Subscription,
-    WorkerFrame, WorkerStats,
+    ControlRecord, CopyRequest, Handshake, Heartbeat, HeartbeatAnswer, Preview, ReadBatch,
+    Subscription, WorkerFrame, WorkerStats,
 };
 use epochwright_engine::{
     Application, Batch, Engine, Input, Lockstep, Placement, Reply, Stamp, Unmonitored,
@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 type Recode = fn(&[u8]) -> Option<Vec<u8>>;
 
-const DECODERS: [(&str, Recode); 12] = [
+const DECODERS: [(&str, Recode); 13] = [
     ("handshake", |bytes| Some(Handshake::decode(bytes).ok()?.encode())),
     ("heartbeat", |bytes| Some(Heartbeat::decode(bytes).ok()?.encode())),
     ("answer to a heartbeat", |bytes| Some(HeartbeatAnswer::decode(bytes).ok()?.encode())),
@@ -31,6 +31,7 @@ const DECODERS: [(&str, Recode); 12] = [
     ("preview", |bytes| Some(Preview::decode(bytes).ok()?.encode())),
     ("peer message", |bytes| Some(PeerMessage::decode(bytes).ok()?.encode())),
     ("subscription", |bytes| Some(Subscription::decode(bytes).ok()?.encode())),
+    ("request for copies", |bytes| Some(CopyRequest::decode(bytes).ok()?.encode())),
     ("embedded log", epochwright_log::embedded::recode_request),
     ("worker frame", |bytes| {
         Some(WorkerFrame::decode(&Bytes::copy_from_slice(bytes)).ok()?.0.encode())

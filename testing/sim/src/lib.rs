@@ -22,6 +22,7 @@ mod clients;
 #[cfg(test)]
 mod cold_values;
 mod coordinator;
+mod copies;
 mod deletions;
 #[cfg(test)]
 mod detection;
@@ -75,6 +76,7 @@ pub use crate::actions::actions;
 pub use crate::additions::additions;
 pub use crate::bursts::bursts;
 pub use crate::census::{Census, census};
+pub use crate::copies::copies;
 pub use crate::deletions::deletions;
 pub use crate::disks::{SLOW_DISK_SEEDS, disks};
 pub use crate::erasures::erasures;
@@ -111,6 +113,8 @@ pub const PLACED_SEEDS: u64 = 1 << 30;
 pub const FORECAST_SEEDS: u64 = 1 << 22;
 /// In seeds with this bit, most calls come from the public, and functions ask who began their transactions.
 pub const CALLER_SEEDS: u64 = 1 << 26;
+/// In seeds with this bit, workers often need copies from their peers, and some faults aim at those.
+pub const COPY_SEEDS: u64 = 1 << 23;
 /// In seeds with this bit, workers have the memory for standbys, and some faults aim at those.
 pub const ROOMY_SEEDS: u64 = 1 << 31;
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.

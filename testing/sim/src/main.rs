@@ -79,6 +79,9 @@ struct Kind {
     /// As `--standbys`, and the owners change several times a second
     #[arg(long)]
     owners: bool,
+    /// As `--owners`, and workers often need copies from their peers
+    #[arg(long)]
+    copies: bool,
     /// As `--mixed`, but with little room for the writes that a recovery redoes
     #[arg(long)]
     cramped: bool,
@@ -142,6 +145,7 @@ impl Kind {
             Self { handovers: true, .. } => epochwright_sim::handovers,
             Self { standbys: true, .. } => epochwright_sim::standbys,
             Self { owners: true, .. } => epochwright_sim::owners,
+            Self { copies: true, .. } => epochwright_sim::copies,
             Self { cramped: true, .. } => epochwright_sim::cramped,
             Self { stalls: true, .. } => epochwright_sim::stalls,
             Self { flaky: true, .. } => epochwright_sim::flaky,

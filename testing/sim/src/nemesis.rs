@@ -57,6 +57,8 @@ enum Fault {
     AtStandbys,
     /// One of those that aim at a [change of owners](mod@crate::owners).
     AtOwners,
+    /// One of those that aim at [copies from peers](mod@crate::copies).
+    AtCopies,
 }
 
 use Fault::*;
@@ -78,6 +80,9 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
     }
     if world.config.hands_over {
         kinds.extend(vec![AtOwners; kinds.len().div_ceil(2)]);
+    }
+    if world.config.aims_at_copies {
+        kinds.extend(vec![AtCopies; kinds.len()]);
     }
     if world.releases.has_handovers {
         kinds.extend(vec![Handover; kinds.len()]);
@@ -196,6 +201,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Handover, _) => crate::upgrade::hand_over(world, Luck::Bad).await,
         (ArbitraryView, _) => arbitrary_view(world),
         (AtOwners, _) => crate::owners::strike(world).await,
+        (AtCopies, _) => crate::copies::strike(world).await,
         (AtStandbys, _) => crate::standbys::strike(world).await,
         (Shuffle, _) => shuffle(world).await,
     }
@@ -249,7 +255,7 @@ async fn starve(world: &World) {
     join_all((0..world.size.get()).map(suffer)).await;
 }
 
-async fn planned_move(world: &Rc<World>) {
+pub(crate) async fn planned_move(world: &Rc<World>) {
     let (before, view) = (world.size.get(), world.log.borrow().control.view_number());
     let size = (before.max(2) - 2 + world.below(5)).max(1);
     let stopping = Vec::from_iter((size..before).filter_map(|index| world.live_worker(index)));
@@ -340,7 +346,7 @@ fn arbitrary_view(world: &Rc<World>) {
     }
 }
 
-async fn shuffle(world: &Rc<World>) {
+pub(crate) async fn shuffle(world: &Rc<World>) {
     let members = world.log.borrow().control.members();
     let Some(mut view) = members.filter(|it| !it.members.is_empty()) else { return };
     view.number += 1;

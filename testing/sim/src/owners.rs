@@ -41,7 +41,7 @@ pub(crate) async fn hand_over_until(world: &Rc<World>, end: Option<Duration>) {
 }
 
 /// Returns the former and the new owner of some partition.
-fn hand_over(world: &Rc<World>) -> Option<[usize; 2]> {
+pub(crate) fn hand_over(world: &Rc<World>) -> Option<[usize; 2]> {
     let (record, sides) = {
         let log = world.log.borrow();
         let (view, home) = log.staffed_view().zip(log.control.home())?;

@@ -71,6 +71,9 @@ pub(crate) struct RunConfig {
     /// Half of the processes have room for very few unsaved writes, and all are lost now and then.
     pub(crate) is_cramped: bool,
     pub(crate) hands_over: bool,
+    /// Otherwise peers decline all requests, as if the partitions were too large.
+    pub(crate) has_copies: bool,
+    pub(crate) aims_at_copies: bool,
     /// How many zones the hosts are spread over, if they have any.
     pub(crate) zones: Option<usize>,
     pub(crate) feed_bytes: usize,
@@ -150,6 +153,8 @@ impl RunConfig {
             has_full_workers: false,
             is_cramped: false,
             hands_over: false,
+            has_copies: true,
+            aims_at_copies: false,
             zones: None,
             feed_bytes: usize::MAX,
             fickle_one_in: 0,

@@ -419,6 +419,52 @@ mod tests {
         });
     }
 
+    /// Odd seeds have no copies from peers.
+    fn with_copies(seconds: u64, strike: impl AsyncFn(&Rc<World>) + Copy + 'static) {
+        [0, 2, 4].into_iter().for_each(|seed| with_seeds(seed..seed + 1, seconds, strike));
+    }
+
+    #[test]
+    fn half_of_the_workers_leave_while_the_store_hangs() {
+        with_copies(8, async |world| {
+            add_trouble(world, NetworkFault::StuckStore);
+            world.sleep_random(1000..3000).await;
+            let limit = world.scheduler.now() + Duration::from_secs(3);
+            (WORKERS / 2..WORKERS).for_each(|worker| world.request_shutdown(worker));
+            while (WORKERS / 2..WORKERS).any(|it| world.live_worker(it).is_some()) {
+                assert!(world.scheduler.now() < limit, "the move waits for the store");
+                world.sleep_random(1..5).await;
+            }
+            lose(world, &[world.below(WORKERS / 2)]).await;
+        });
+    }
+
+    #[test]
+    fn zones_are_lost_one_after_the_other_while_the_store_hangs() {
+        with_copies(8, async |world| {
+            add_trouble(world, NetworkFault::StuckStore);
+            lose(world, &[0, 3]).await;
+            world.sleep_random(1000..1500).await;
+            lose(world, &[1, 4]).await;
+        });
+    }
+
+    #[test]
+    fn a_worker_that_was_away_for_long_has_its_copies_again_while_the_store_hangs() {
+        with_copies(22, async |world| {
+            let worker = world.live_worker(2).unwrap();
+            let held =
+                Vec::from_iter((0..24).filter(|id| worker.condition.get().holds.contains(*id)));
+            worker.scope.pause();
+            world.sleep_random(12_000..13_000).await;
+            add_trouble(world, NetworkFault::StuckStore);
+            worker.scope.resume();
+            world.sleep_random(4000..4001).await;
+            let holds = worker.condition.get().holds;
+            assert!(held.len() == 8 && held.iter().all(|id| holds.contains(*id)), "{held:?}");
+        });
+    }
+
     #[test]
     fn standbys_that_are_behind_catch_up_from_the_log() {
         with_standbys(async |world| {

@@ -91,6 +91,8 @@ impl World {
         if seed & crate::HANDOVER_SEEDS != 0 {
             config.hand_over_often(&mut aside);
         }
+        config.aims_at_copies = seed & crate::COPY_SEEDS != 0;
+        config.has_copies = config.aims_at_copies || seed.is_multiple_of(2);
         let application = match config.hot_calls {
             _ if seed & crate::FORECAST_SEEDS != 0 => {
                 config.settings.retention.is_eager_to_forecast = true;

@@ -383,6 +383,35 @@ fn three_hundred_more_seeds_promote_standbys() {
     }
 }
 
+fn copy_from_peers(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::copies, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_copy_from_peers() {
+    assert!(copy_from_peers(0..15)["copies from peers"] >= 50);
+}
+
+#[test]
+#[ignore = "slow: two hundred clusters"]
+fn two_hundred_more_seeds_copy_from_peers() {
+    let counts = copy_from_peers(15..215);
+    for rarity in [
+        "copies that were declined",
+        "crashes while copying",
+        "crashes while lending",
+        "cuts of the network in a copy",
+        "handovers in a copy",
+        "loans that were recalled",
+        "pauses in a copy",
+        "transfers that failed",
+    ] {
+        assert!(counts.get(rarity) >= Some(&5), "too few {rarity}: {counts:#?}");
+    }
+}
+
 fn change_owners(seeds: Range<u64>) -> Counts {
     let survey = survey_of(epochwright_sim::owners, seeds, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);

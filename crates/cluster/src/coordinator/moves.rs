@@ -257,7 +257,9 @@ impl SeenIntent {
             return Some(ControlRecord::View(view.clone()));
         }
         let fits = !health.any_worker(|worker| worker.condition.lacks_memory);
-        let ready = (self.intent.ready && fits) || view.members.iter().all(is_prepared);
+        // Copies from peers do not show that the store is whole, and the members may yet repair it.
+        let ready = !health.misses_checkpoint()
+            && ((self.intent.ready && fits) || view.members.iter().all(is_prepared));
         (ready != self.intent.ready || now - self.last_read >= TUNING.views.repeat_interval)
             .then(|| ControlRecord::Intent(Intent { view: view.clone(), ready }))
     }

@@ -15,8 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Malformed, PartitionId, Writes, append};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::{append_checksum, checked};
 use crate::ViewNumber;
 use crate::control::output::{self, Seal};
 
@@ -155,15 +155,13 @@ impl Subscription {
         let message: Message = (self.next, *view, *epoch, written);
         let mut encoded = Vec::with_capacity(96 + bytes);
         append(&mut encoded, &message);
-        encoded.extend(xxh3_64(&encoded).to_le_bytes());
+        append_checksum(&mut encoded);
         encoded
     }
 
     /// Reads such a message. If the subscription is then sent again, it resumes behind it.
     pub fn receive(&mut self, message: &Bytes) -> Result<FedParts, Malformed> {
-        let checked =
-            message.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
-        let decoded = checked.and_then(|(body, _)| postcard::from_bytes::<Message>(body).ok());
+        let decoded = checked(message).and_then(|body| postcard::from_bytes::<Message>(body).ok());
         let malformed = || Malformed("output for a standby");
         let (next, view, epoch, written) = decoded.ok_or_else(malformed)?;
         let written = match written {

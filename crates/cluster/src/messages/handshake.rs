@@ -38,6 +38,10 @@ pub enum Handshake {
     /// final reply. The worker's frames add up to a JSON array of arrays, which hold the rest of each ID.
     /// An empty frame ends them.
     RequestIds(String, u64),
+    /// From a worker to the peer with this incarnation. Later frames have a length of eight bytes. The next is a
+    /// [`CopyRequest`](crate::CopyRequest). The peer answers with a frame for each partition that it gives, and
+    /// with empty ones while it has none ready. It then closes the connection.
+    Copies(u64),
 }
 
 impl Handshake {
@@ -51,6 +55,7 @@ impl Handshake {
             | Self::Previews(wanted)
             | Self::Reads(_, wanted)
             | Self::RequestIds(_, wanted)
+            | Self::Copies(wanted)
             | Self::Feed(wanted) => *wanted == incarnation,
             Self::Gateway(_) | Self::ReplyRelay(..) | Self::Probe | Self::WorkerStats => true,
         }

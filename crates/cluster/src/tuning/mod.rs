@@ -5,6 +5,7 @@
 //! [`TUNING`] holds the fixed ones. A worker is given [`Settings`] when it starts, so that operators
 //! and the simulator can vary those, and they include the values of [`overload`] control.
 
+mod copies;
 mod detection;
 pub(crate) mod overload;
 mod placement;
@@ -20,6 +21,7 @@ pub use settings::Settings;
 pub struct Tuning {
     pub detection: detection::Detection,
     pub views: views::Views,
+    pub(crate) copies: copies::Copies,
     pub(crate) placement: placement::Placement,
     pub(crate) quarantine: quarantine::Quarantine,
     pub(crate) worker: worker::Worker,
@@ -28,6 +30,7 @@ pub struct Tuning {
 pub const TUNING: Tuning = Tuning {
     detection: detection::DETECTION,
     views: views::VIEWS,
+    copies: copies::COPIES,
     placement: placement::PLACEMENT,
     quarantine: quarantine::QUARANTINE,
     worker: worker::WORKER,

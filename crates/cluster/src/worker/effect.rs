@@ -15,7 +15,9 @@ use epochwright_engine::{
 };
 
 use super::{Observation, PeerFrame, PeerMessage, Replies, Snapshot, TrimPoint};
-use crate::{Checkpoint, EpochAttempt, FedOutput, Member, Subscription, View, ViewNumber};
+use crate::{
+    Checkpoint, EpochAttempt, FedOutput, Loan, Member, Subscription, Transfer, View, ViewNumber,
+};
 
 #[allow(clippy::large_enum_variant, reason = "most effects are frames")]
 pub enum Effect {
@@ -92,6 +94,15 @@ pub enum Effect {
     Subscribe(Member, Subscription),
     /// End the subscription to the worker with this incarnation.
     Unsubscribe(u64),
+    /// Ask a peer for copies, once. It outlives the view. No other transfer is under way.
+    Copy(Transfer),
+    CancelCopies,
+    /// Answers a `CopyWanted`. Read any loan at once, on a thread that waits for nothing else, and then tell
+    /// `LoanEnded`, even if the peer has gone.
+    Lend {
+        number: u64,
+        loan: Option<Loan>,
+    },
 
     /// Mark the store as this cluster's, unless it is another's. It outlives the view. Every other
     /// use of the store finds damage unless the store is marked with the secret of that use's view.

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_assembly::{CutName, Receipt};
-use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
+use epochwright_engine::{
+    Epoch, Found, Partition, PartitionId, ReplyLookup, Secret, Topic, Unreadable,
+};
 
 use super::{LoadTicket, Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pressure};
 use crate::time::CarriedTime;
-use crate::{FedParts, Member, Preview, ReadBatch, ViewNumber};
+use crate::{FedParts, Member, PeerCopy, Preview, ReadBatch, ViewNumber};
 
 #[allow(clippy::large_enum_variant, reason = "most events are frames")]
 pub enum Event {
@@ -107,6 +109,19 @@ pub enum Event {
     PeerMessage(PeerMessage),
     /// From the subscription to the worker with this incarnation.
     Fed(u64, FedParts),
+    Copied(PeerCopy),
+    /// The peer has declined the partitions that have not come, unless the connection has failed.
+    TransferEnded {
+        number: u64,
+        has_failed: bool,
+    },
+    /// One partition of a peer's [request](crate::CopyRequest). It answers no effect, and gets one `Lend`.
+    CopyWanted {
+        number: u64,
+        partition: PartitionId,
+        least: Epoch,
+    },
+    LoanEnded,
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.
     Connected(Member),
     /// The peer with this incarnation has stopped answering pings, perhaps only for a moment.

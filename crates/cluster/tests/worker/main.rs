@@ -27,10 +27,11 @@
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `run-intending MS W..` | let that time pass in silence, with a call and an intent for that view every 100 ms |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
-//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `audits`, `events`, `feeds`, or `W`'s control reads |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `loans`, `listings`, `audits`, `events`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `log-space enough`, `log-space short`, `log-space spent` | tell all workers what is left on the log's disks |
 //! | `refuse-work` | the log refuses the held cuts of epochs that have started work, and drops the others |
+//! | `no-copies` | from now on, peers decline all requests for copies, as if the partitions were too large |
 //! | `lose-held` | drop the effects that were held |
 //! | `break W W`, `heal W W` | a link |
 //! | `damage input`, `damage output`, `damage attachments`, `damage store` | |
@@ -140,6 +141,7 @@ impl Runner for World {
             ("log-space", ["spent"]) => self.report_log_space(LogSpace::Spent),
             ("refuse-work", []) => self.refuse_work(),
             ("new-leader", []) => self.leader = None,
+            ("no-copies", []) => self.has_no_copies = true,
             ("lose-held", []) => self.lose_held(),
             ("break", [one, other]) => self.set_link(one, other, false),
             ("heal", [one, other]) => self.set_link(one, other, true),
@@ -202,6 +204,7 @@ scenarios! {
     standby_with_a_gap
     silent_owner
     first_owner_without_a_copy
+    copies_from_peers
     planned_move
     move_without_feeds
     newcomer_lists_the_store

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::stream::Record;
-use crate::model::encoding::append;
+use crate::model::encoding::{append, append_bytes, read_all};
 use crate::model::kind::OUTBOX;
 use crate::{Changes, Epoch, EventChunk, Malformed, PartitionId, Topic, Unpublished};
 
@@ -40,6 +40,20 @@ impl ChunkId {
 
 /// Chunks that have left an outbox.
 pub(super) type Published = Vec<(ChunkId, Bytes)>;
+
+pub(super) fn encode_chunks<'a>(chunks: impl Iterator<Item = (&'a ChunkId, &'a Bytes)>) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    for (id, bytes) in chunks {
+        append_bytes(&mut encoded, &id.encode()[1..]);
+        append_bytes(&mut encoded, bytes);
+    }
+    encoded
+}
+
+pub(super) fn decode_chunks(encoded: &[u8]) -> Vec<(ChunkId, Bytes)> {
+    let id = |key| ChunkId::decode(key).expect("an engine's key");
+    read_all(encoded).map(|(key, bytes)| (id(key), Bytes::copy_from_slice(bytes))).collect()
+}
 
 #[derive(Default)]
 pub(crate) struct EventOutbox {
@@ -105,6 +119,16 @@ impl EventOutbox {
         let id = ChunkId::decode(key).ok_or(Malformed("snapshot key"))?;
         self.set(id, value.map(Bytes::copy_from_slice));
         Ok(())
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        encode_chunks(self.chunks.iter())
+    }
+
+    pub(super) fn decode(encoded: &[u8]) -> Self {
+        let mut outbox = Self::default();
+        decode_chunks(encoded).into_iter().for_each(|(id, bytes)| outbox.set(id, Some(bytes)));
+        outbox
     }
 
     /// A copy for a rollback. It shares the chunks.

@@ -43,6 +43,11 @@ impl ExpiringIds {
         self.keys.iter().map(|key| key.to_le_bytes())
     }
 
+    /// One for each ID, even if they collide.
+    pub(super) fn all_hashes(&self) -> impl Iterator<Item = ExpiringHash> {
+        self.hashes().chain(self.collisions.iter().map(|key| key.to_le_bytes()))
+    }
+
     pub(super) fn last_second(&self) -> Option<Second> {
         self.keys.last().map(|key| (key >> 32) as Second)
     }

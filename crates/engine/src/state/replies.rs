@@ -181,6 +181,15 @@ impl Replies {
         self.end.bytes - mark.bytes
     }
 
+    pub(super) fn count_after(&self, mark: Mark) -> usize {
+        self.end.replies - mark.replies
+    }
+
+    /// Each ID and reply after `mark`, in pieces.
+    pub(super) fn encoded_after(&self, mark: Mark) -> impl Iterator<Item = &[u8]> {
+        (mark < self.end).then(|| self.bytes_from(mark.bytes)).into_iter().flatten()
+    }
+
     /// The length of the replies since the last call, and their bytes.
     pub(super) fn take_recent(&mut self) -> (usize, impl Iterator<Item = &[u8]>) {
         let start = std::mem::replace(&mut self.taken, self.end.bytes);

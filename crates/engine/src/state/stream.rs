@@ -145,10 +145,12 @@ pub(super) fn read_part(
 }
 
 /// One partition's writes of rows, entries and marks between two checkpoints.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Stretch {
+    #[serde(with = "serde_bytes")]
     records: Vec<u8>,
     /// The before-image of each [`Record::Row`]. A rollback restores it, and a snapshot patches it.
+    #[serde(with = "serde_bytes")]
     old_rows: Vec<u8>,
     /// What the names of maps would take if each entry had its own.
     omitted_bytes: usize,
@@ -157,7 +159,7 @@ pub(super) struct Stretch {
 }
 
 /// The lengths of a stretch's records, before-images and omitted names.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct StretchLength([usize; 3]);
 
 impl std::ops::Add for StretchLength {

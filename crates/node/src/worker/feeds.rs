@@ -16,7 +16,7 @@ use epochwright_cluster::worker::{Event, Now, Settings, Worker};
 use epochwright_cluster::{FedOutput, FedParts, Feed, Handshake, Member, Subscription, ViewNumber};
 use epochwright_engine::Epoch;
 use epochwright_link::{Link, Links, PolledLink};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::io::BufWriter;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -186,39 +186,23 @@ fn dial(
 async fn open(links: &Links, owner: &Member, subscription: &[u8]) -> io::Result<PolledLink> {
     let mut socket = timeout(TUNING.network.dial_timeout, links.dial(&owner.address)).await??;
     frames::write(&mut socket, &Handshake::Feed(owner.incarnation).encode()).await?;
-    write(&mut socket, subscription).await?;
+    frames::write_long(&mut socket, subscription).await?;
     socket.into_polled()
 }
 
 /// Serves one subscriber. An empty frame now and then shows both ends that the connection is alive.
 pub(super) async fn serve(socket: Link, mut feed: watch::Receiver<Feed>) -> io::Result<()> {
     let mut socket = BufWriter::with_capacity(TUNING.network.feed_buffer_bytes, socket);
-    let asked = timeout(TUNING.network.handshake_timeout, read(&mut socket)).await??;
+    let asked = timeout(TUNING.network.handshake_timeout, frames::read_long(&mut socket)).await??;
     let mut subscription = Subscription::decode(&asked).map_err(io::Error::other)?;
     loop {
         let output = feed.borrow_and_update().next(&mut subscription);
         match output {
-            Some(output) => write(&mut socket, &subscription.message(&output)).await?,
+            Some(output) => frames::write_long(&mut socket, &subscription.message(&output)).await?,
             None => match timeout(Handshake::KEEPALIVE, feed.changed()).await {
                 Ok(changed) => changed.map_err(io::Error::other)?,
-                Err(_) => write(&mut socket, &[]).await?,
+                Err(_) => frames::write_long(&mut socket, &[]).await?,
             },
         }
     }
-}
-
-async fn write(socket: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> io::Result<()> {
-    socket.write_u64(body.len() as u64).await?;
-    socket.write_all(body).await?;
-    socket.flush().await
-}
-
-/// A long frame takes memory only as its bytes arrive.
-async fn read(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
-    let length = socket.read_u64().await?;
-    let mut frame = Vec::with_capacity((length as usize).min(TUNING.network.buffer_bytes));
-    if socket.take(length).read_to_end(&mut frame).await? as u64 != length {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    Ok(frame.into())
 }

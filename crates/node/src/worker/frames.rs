@@ -4,9 +4,12 @@
 
 use std::io;
 
+use bytes::Bytes;
 use epochwright_cluster::Handshake;
 use epochwright_link::Link;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::tuning::TUNING;
 
 const HANDSHAKE_BYTES: u32 = 4096;
 
@@ -24,4 +27,24 @@ pub(super) async fn read_handshake(link: &mut Link) -> io::Result<Handshake> {
     let mut frame = vec![0; length as usize];
     link.read_exact(&mut frame).await?;
     Handshake::decode(&frame).map_err(io::Error::other)
+}
+
+/// Writes a frame whose length has eight bytes.
+pub(super) async fn write_long(
+    socket: &mut (impl AsyncWrite + Unpin),
+    body: &[u8],
+) -> io::Result<()> {
+    socket.write_u64(body.len() as u64).await?;
+    socket.write_all(body).await?;
+    socket.flush().await
+}
+
+/// A long frame takes memory only as its bytes arrive.
+pub(super) async fn read_long(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
+    let length = socket.read_u64().await?;
+    let mut frame = Vec::with_capacity((length as usize).min(TUNING.network.buffer_bytes));
+    if socket.take(length).read_to_end(&mut frame).await? as u64 != length {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(frame.into())
 }

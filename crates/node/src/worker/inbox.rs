@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::copies::Wanted;
 use super::peers::Connection;
 use crate::tuning::TUNING;
 
@@ -29,6 +30,7 @@ pub(super) enum InboxMessage {
     Link(Member, Connection),
     /// A connection on which a gateway sends previews.
     Previews(PolledLink),
+    CopyWanted(Wanted),
     /// A task panicked, so an event that the worker is waiting for may never come.
     TaskPanicked,
 }

@@ -7,7 +7,7 @@ use epochwright_cluster::{Feed, Handshake};
 use epochwright_link::Links;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -16,7 +16,7 @@ use super::inbox::{Inbox, InboxMessage};
 use super::peers::Connector;
 use super::request_ids::IdLister;
 use super::status::StatusRecorder;
-use super::{feeds, frames, reads, reply_relay};
+use super::{copies, feeds, frames, reads, reply_relay};
 use crate::health::HealthReporter;
 use crate::tuning::TUNING;
 
@@ -32,6 +32,7 @@ pub(super) struct Handlers {
     pub(super) status_recorder: StatusRecorder,
     pub(super) feed: watch::Receiver<Feed>,
     pub(super) id_lister: Arc<IdLister>,
+    pub(super) copy_turns: Arc<Mutex<()>>,
 }
 
 pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
@@ -69,6 +70,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         status_recorder,
         feed,
         id_lister,
+        copy_turns,
     } = handlers;
     // Otherwise a gateway that has been cut off would seem to be connected for minutes.
     SockRef::from(&socket).set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
@@ -90,6 +92,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         }
         Handshake::Previews(_) => inbox.send(InboxMessage::Previews(socket.into_polled()?)).await,
         Handshake::Feed(_) => drop(tokio::spawn(feeds::serve(socket, feed))),
+        Handshake::Copies(_) => drop(tokio::spawn(copies::serve(socket, inbox, copy_turns))),
         Handshake::Reads(gateway, _) => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;
         }

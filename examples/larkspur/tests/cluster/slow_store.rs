@@ -113,6 +113,39 @@ impl Drop for Site {
     }
 }
 
+#[test]
+fn workers_leave_and_fail_while_the_store_hangs_since_copies_come_from_peers() {
+    let mut site = Site::start();
+    let first = |site: &Site| site.client.commit("1", "wallet/ada/deposit", r#"{"amount": 1}"#);
+    let (saved, unsaved) = (first(&site), "x".repeat(5000));
+    site.s3.delay(Some(|_, _| Duration::from_secs(600)));
+    let note = format!(r#"{{"profile": "{unsaved}"}}"#);
+    site.client.commit("note", "wallet/ada/set_profile", &note);
+    // Those that stay lack some of the partitions each time.
+    for staying in [3, 2] {
+        let mut leaving = site.workers.pop().unwrap();
+        signal(leaving.id(), Signal::SIGTERM);
+        eventually("a worker to leave", || {
+            site.deposit();
+            leaving.try_wait().unwrap()
+        });
+        assert_eq!(site.client.shares().len(), staying);
+    }
+    let mut lost = site.workers.remove(0);
+    lost.kill().unwrap();
+    lost.wait().unwrap();
+    site.deposit();
+
+    // The last worker stores what only copies have told it.
+    site.s3.delay(None);
+    site.deposit_until_saved();
+    site.kill_workers();
+    site.start_workers();
+    assert_eq!(first(&site), saved);
+    assert_eq!(site.client.commit("sum", "wallet/ada/get", "")["balance"], site.deposits);
+    assert_eq!(site.client.commit("profile", "wallet/ada/profile", "")["profile"], unsaved);
+}
+
 /// A tenth of the names and all listings are slow, and by bad luck so are the parts of one worker.
 fn partly_slow(endpoint: usize, name: &str) -> Duration {
     let mut hash = DefaultHasher::new();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochwright_assembly::piece;
 use epochwright_cluster::worker::{Effect, Event, Identity, Observation, PeerFrame, Worker};
-use epochwright_cluster::{Activity, EngineState, ViewNumber};
+use epochwright_cluster::{Activity, EngineState, ProgressCounter, ViewNumber};
 use epochwright_engine::Engine;
 use epochwright_engine::testing::{RandomHelpers, SeededRng};
 use futures::StreamExt;
@@ -18,7 +18,7 @@ use futures::channel::mpsc;
 use super::links::Links;
 use super::monitor::{ErraticMonitor, tick_limit_micros};
 use super::snapshots::{Save, StoreTasks};
-use super::{Host, feeds, machine_of};
+use super::{Host, copies, feeds, machine_of};
 use crate::fickle::Fickle;
 use crate::log::{Stream, Trimmed};
 use crate::network::NetworkFault;
@@ -37,6 +37,7 @@ pub(super) struct Driver {
     shard_readers: Rc<Scope>,
     paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
     subscriptions: BTreeMap<u64, Rc<Scope>>,
+    transfer: Rc<Scope>,
     /// The last view in which this worker read outputs from the log.
     read_pieces_in: ViewNumber,
     helpers: Option<RandomHelpers>,
@@ -83,6 +84,7 @@ impl Driver {
             shard_readers: Scope::inside(&process.scope),
             paused_shards: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
+            transfer: Scope::inside(&process.scope),
             read_pieces_in: 0,
             host,
         }
@@ -161,6 +163,12 @@ impl Driver {
         }
     }
 
+    fn standbys_progress(&self) -> ProgressCounter {
+        let progress = self.host.process.liveness.borrow().progress();
+        let is_spare = self.worker.condition().activity == Activity::Spare;
+        if is_spare { progress } else { progress.of_standbys() }
+    }
+
     fn carry_out(&mut self, effect: Effect) {
         let host = &self.host;
         let (world, node) = (&host.world, host.process.node);
@@ -236,13 +244,17 @@ impl Driver {
                 self.store_tasks.load(host, ticket, checkpoint, partitions, schema.map(|_| check()))
             }
             Effect::Load { ticket, checkpoint: from, partitions, schema, rate: Some(_) } => {
-                let mut progress = host.process.liveness.borrow().progress();
-                if self.worker.condition().activity != Activity::Spare {
-                    progress = progress.of_standbys();
-                }
-                let check = schema.map(|_| check());
+                let (check, progress) = (schema.map(|_| check()), self.standbys_progress());
                 self.store_tasks
                     .load_in_background(host, ticket, from, partitions, check, progress);
+            }
+            Effect::Copy(transfer) => {
+                let progress = self.standbys_progress();
+                host.spawn(&self.transfer, |host| copies::transfer(host, transfer, progress));
+            }
+            Effect::CancelCopies => self.transfer.renew(),
+            Effect::Lend { number, loan } => {
+                host.spawn(&host.process.scope, |host| copies::lend(host, number, loan));
             }
             Effect::CancelLoads => {
                 host.process.is_in_first_load.set(false);

@@ -1,5 +1,6 @@
 //! A worker's process, and the ways in which it starts and ends.
 
+mod copies;
 mod driver;
 mod feeds;
 mod health;
@@ -68,6 +69,8 @@ pub(crate) struct Process {
     feed: RefCell<Feed>,
     /// Those that wait for its next output.
     subscribers: RefCell<Vec<oneshot::Sender<()>>>,
+    /// By the number of a peer's request for a copy, where its message goes.
+    copy_answers: RefCell<Vec<Option<oneshot::Sender<Vec<u8>>>>>,
     pub(crate) standbys: Cell<StandbyCount>,
     pub(crate) last_recovery: Cell<RecoveryTimes>,
 }
@@ -192,6 +195,7 @@ impl World {
                 .map(|device| (Disk::new(device.clone()), device)),
             feed: Feed::new(self.config.feed_bytes).into(),
             subscribers: RefCell::default(),
+            copy_answers: RefCell::default(),
             standbys: Cell::default(),
             last_recovery: Cell::default(),
             tasks: RefCell::default(),

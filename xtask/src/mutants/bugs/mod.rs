@@ -5,6 +5,7 @@ mod additions;
 mod callers;
 mod checkpoints;
 mod commit;
+mod copies;
 mod deletions;
 mod detection;
 mod disks;
@@ -52,6 +53,7 @@ pub(super) const AREAS: &[Area] = &[
     disks::AREA,
     disks::SLOW_AREA,
     standbys::AREA,
+    copies::AREA,
     owners::AREA,
     owners::SEARCHES,
     save_ahead::AREA,

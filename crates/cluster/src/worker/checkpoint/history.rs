@@ -146,6 +146,11 @@ impl History {
         self.last_cut().is_none_or(|cut| cut.outputs.is_some())
     }
 
+    /// Whether the newest view has had a cut.
+    pub(crate) fn is_running(&self) -> bool {
+        self.last_cut().is_some_and(|cut| cut.view == self.view_number())
+    }
+
     /// That of the last accepted cut, or 0.
     pub(crate) fn last_epoch(&self) -> Epoch {
         self.last_cut().map_or(0, |cut| cut.epoch)

@@ -1,7 +1,7 @@
 //! Fetches the contents of replicas from the newest checkpoint, without their large values.
 //!
 //! The cluster waits for the partitions that a worker owns, so those are loaded all at once. Others are
-//! loaded in the background: a few at a time, at a limited rate, and only while the view runs. After any
+//! loaded only if no [peer](super::copies) gives them, and in the background: a few at a time, at a limited rate, and only while the view runs. After any
 //! error those wait for the next checkpoint.
 
 use epochwright_engine::{Epoch, Partition, PartitionId, Standby};
@@ -9,16 +9,12 @@ use epochwright_engine::{Epoch, Partition, PartitionId, Standby};
 use super::replica::{Contents, Role};
 use super::{Replicas, discard};
 use crate::ProgressCounter;
+use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, LoadTicket};
 
-/// A background load takes this fraction of [`Settings::load_bytes`](crate::worker::Settings::load_bytes), and
+/// A background load or a transfer takes this fraction of [`Settings::load_bytes`](crate::worker::Settings::load_bytes), and
 /// at least one partition. The writes that arrive meanwhile have to be kept.
 const BATCH_DIVISOR: usize = 8;
-/// The bytes a second at which a worker reads the partitions that a planned view will give it, as their
-/// owner or their standby.
-const MOVE_RATE: f64 = 64e6;
-/// The same for other standbys. After a failure all workers make some at once, beside their calls.
-const STANDBY_RATE: f64 = 16e6;
 
 #[derive(Default)]
 pub(super) struct Loads {
@@ -50,25 +46,32 @@ impl Replicas {
     }
 
     pub(super) fn load_in_background(&mut self, cx: &mut Context) {
-        let (history, base) = (&cx.history, cx.history.base());
-        let is_running = history.last_cut().is_some_and(|cut| cut.view == history.view_number());
-        if !is_running || self.is_loading() || self.loads.unreadable == Some(base) {
+        let base = cx.history.base();
+        if !cx.history.is_running() || self.is_loading() || self.loads.unreadable == Some(base) {
             return;
         }
-        let due = || {
-            let absent = self.all.iter().filter(|(_, it)| it.is_absent() && it.role != Role::Owner);
-            absent.filter(|(_, it)| {
-                it.at == base && (it.reach >= it.wanted_reach || it.is_unfed_heir(cx.now.elapsed))
-            })
-        };
-        let Some(role) = due().map(|(_, replica)| replica.role).min() else { return };
+        let mut due = self.left_to_the_store(cx);
+        due.retain(|id| {
+            let it = &self.all[id];
+            let is_needed = match it.role {
+                Role::Owner => false,
+                Role::Heir | Role::NextStandby => true,
+                Role::Standby => cx.history.home().index_of(&cx.identity.member).is_some(),
+            };
+            is_needed
+                && it.at == base
+                && (it.reach >= it.wanted_reach || it.is_unfed_heir(cx.now.elapsed))
+        });
+        let Some(role) = due.iter().map(|id| self.all[id].role).min() else { return };
+        due.retain(|id| self.all[id].role == role);
+        due.truncate(self.batch_size(cx));
+        self.load(cx, due, Some(TUNING.copies.rate(role.is_planned())));
+    }
+
+    pub(super) fn batch_size(&self, cx: &Context) -> usize {
         let room = cx.settings.load_bytes / BATCH_DIVISOR;
-        let count = self
-            .usual_bytes(cx, |it| it.fixed_bytes() + it.spilled_bytes())
-            .map_or(1, |bytes| (room / bytes.max(1)).max(1));
-        let batch = due().filter(|(_, it)| it.role == role).map(|(id, _)| *id).take(count);
-        let rate = if role.is_planned() { MOVE_RATE } else { STANDBY_RATE };
-        self.load(cx, batch.collect(), Some(rate));
+        self.usual_bytes(cx, |it| it.fixed_bytes() + it.spilled_bytes())
+            .map_or(1, |bytes| (room / bytes.max(1)).max(1))
     }
 
     fn load(&mut self, cx: &mut Context, partitions: Vec<PartitionId>, rate: Option<f64>) {

@@ -5,7 +5,8 @@
 //!
 //! - When a view ends, the engine takes back its unconfirmed epochs, and its partitions become replicas.
 //! - `roles` decides which replicas the worker should have, for the newest view and for a planned one.
-//! - `loads` fetches those that it lacks from the newest checkpoint.
+//! - `copies` gets those that it lacks from peers, whose `lending` gives them.
+//! - `loads` fetches them from the newest checkpoint if no peer has them, or if a recovery needs them.
 //! - `sweep` keeps them up to date while the engine has nothing to do, and `holes` fetches what a silent owner has not fed.
 //! - A recovery brings those that the worker owns to the last cut, and promotes them into the engine.
 //! - `save_ahead` stores their writes meanwhile, if those are too many to hold.
@@ -20,14 +21,16 @@
 //!   worker [stores](super::checkpoint::keeper) that partition.
 
 mod checks;
+mod copies;
 mod holes;
+mod lending;
 mod loads;
 mod replica;
 mod roles;
 mod save_ahead;
 mod sweep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,8 +39,10 @@ use bytes::Bytes;
 use epochwright_engine::{Disk, DiskError, Epoch, Partition, PartitionId, Standby, Urgency};
 
 use self::checks::Checks;
+use self::copies::Copies;
 pub(super) use self::holes::FOR_STANDBYS;
 use self::holes::Holes;
+use self::lending::Lending;
 use self::loads::Loads;
 use self::replica::{Contents, Replica, Role};
 pub(super) use self::roles::Allowance;
@@ -66,6 +71,10 @@ pub(super) struct Replicas {
     promoted: usize,
     /// The newest view may have accepted a replay that differed, and has announced no checkpoint yet.
     may_have_diverged: bool,
+    /// The partitions of which the last home view with this worker gave it a copy.
+    assigned: BTreeSet<PartitionId>,
+    copies: Copies,
+    lending: Lending,
     loads: Loads,
     holes: Holes,
     ahead: SavedAhead,
@@ -118,8 +127,10 @@ impl Replicas {
     /// Call it after that, if the cut announced a checkpoint.
     pub(super) fn announced(&mut self, cx: &mut Context) {
         let base = cx.history.base();
-        for replica in self.all.values_mut().filter(|it| it.is_absent()) {
-            replica.start_over(&cx.history);
+        for (id, replica) in &mut self.all {
+            if replica.is_absent() && !self.copies.awaits(*id) {
+                replica.start_over(&cx.history);
+            }
         }
         cx.history.forget_before(self.oldest());
         let parts: usize = self.all.values().map(|it| it.bytes_through(base)).sum();
@@ -127,7 +138,7 @@ impl Replicas {
         if std::mem::take(&mut self.may_have_diverged)
             || parts + cx.history.bytes_before(base) > cx.settings.load_bytes
         {
-            self.give_up(cx, |replica| replica.at < base);
+            self.give_up(cx, |_, replica| replica.at < base);
         }
         self.assign_roles(cx);
     }
@@ -232,7 +243,8 @@ impl Replicas {
 
     /// Moves the owned partitions into the engine if they are all at `epoch`, and returns whether they were.
     pub(super) fn promote(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
-        if self.lacking() > 0 || self.is_saving_ahead() || !self.has_applied(epoch) {
+        let is_whole = self.lacking() == 0 && !self.owned().any(Replica::is_lent);
+        if !is_whole || self.is_saving_ahead() || !self.has_applied(epoch) {
             return false;
         }
         self.check_unsaved(cx, epoch);
@@ -282,6 +294,7 @@ impl Replicas {
     ) -> Result<(), DiskError> {
         match self.all.get_mut(&id).map(|replica| &mut replica.contents) {
             Some(Contents::Held(standby)) => standby.spill(disk, urgency),
+            Some(Contents::Lent(_)) => Err(DiskError::Busy),
             _ => panic!("partition {id} is not held"),
         }
     }
@@ -319,10 +332,11 @@ impl Replicas {
         }
     }
 
-    /// Has the replicas that are too far behind loaded again.
-    fn give_up(&mut self, cx: &mut Context, is_behind: impl Fn(&Replica) -> bool) {
-        let behind = self.all.values_mut().filter(|it| it.role != Role::Owner && is_behind(it));
-        let given_up = Vec::from_iter(behind.map(|replica| replica.start_over(&cx.history)));
+    /// Drops the contents of the replicas that are too far behind. `is_behind` is told whether a copy is on its way.
+    fn give_up(&mut self, cx: &mut Context, is_behind: impl Fn(bool, &Replica) -> bool) {
+        let behind = (self.all.iter_mut())
+            .filter(|(id, it)| it.role != Role::Owner && is_behind(self.copies.awaits(**id), it));
+        let given_up = Vec::from_iter(behind.map(|(_, replica)| replica.start_over(&cx.history)));
         if !given_up.is_empty() {
             tracing::info!(partitions = given_up.len(), "standbys are too far behind to catch up");
             discard(cx, given_up.into_iter().flatten());
@@ -334,8 +348,10 @@ impl Replicas {
         let all = std::mem::take(&mut self.all);
         discard(cx, all.into_values().filter_map(|mut replica| replica.take_standby()));
         self.cancel_unwanted_load(cx);
+        self.cancel_unwanted_copies(cx);
         self.checks.clear();
         self.sweep.clear(&mut cx.effects);
+        self.decline_all(cx);
     }
 }
 

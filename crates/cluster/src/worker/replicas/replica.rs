@@ -1,14 +1,18 @@
 //! One partition that this worker holds outside its engine, or is about to.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Changes, Epoch, PartitionId, Standby};
 
+use super::copies::Search;
+use crate::messages::copy::{Lent, LentStandby};
 use crate::worker::Context;
 use crate::worker::checkpoint::history::History;
-use crate::{Cut, ViewNumber};
+use crate::{Cut, Loan, ViewNumber};
 
 /// A planned move no longer waits for a feed that has brought nothing for this long. By then its
 /// connection has been replaced twice.
@@ -37,6 +41,8 @@ pub(super) enum Contents {
     Absent,
     Loading,
     Held(Box<Standby>),
+    /// Another thread reads them for a peer.
+    Lent(Arc<LentStandby>),
 }
 
 pub(super) struct Replica {
@@ -58,6 +64,7 @@ pub(super) struct Replica {
     pub(super) stuck_since: Option<Duration>,
     /// When it first lacked some writes, if it has been fed nothing since.
     pub(super) unfed_since: Option<Duration>,
+    pub(super) search: Search,
 }
 
 impl Replica {
@@ -73,11 +80,16 @@ impl Replica {
             parts: VecDeque::new(),
             stuck_since: None,
             unfed_since: None,
+            search: Search::default(),
         }
     }
 
     pub(super) fn standby(&self) -> Option<&Standby> {
-        if let Contents::Held(standby) = &self.contents { Some(standby) } else { None }
+        match &self.contents {
+            Contents::Held(standby) => Some(standby),
+            Contents::Lent(lent) => Some(&lent.standby),
+            Contents::Absent | Contents::Loading => None,
+        }
     }
 
     pub(super) fn is_held(&self) -> bool {
@@ -90,6 +102,48 @@ impl Replica {
 
     pub(super) fn is_loading(&self) -> bool {
         matches!(self.contents, Contents::Loading)
+    }
+
+    pub(super) fn is_lent(&self) -> bool {
+        matches!(self.contents, Contents::Lent(_))
+    }
+
+    /// There is no loan while it has no contents, or another loan lasts.
+    pub(super) fn lend(&mut self) -> Option<Loan> {
+        let standby = matches!(self.contents, Contents::Held(_)).then(|| self.take_standby())??;
+        let lent = Arc::new(LentStandby { standby, is_recalled: false.into() });
+        self.contents = Contents::Lent(Arc::clone(&lent));
+        Some(Loan(Lent::Standby(lent, self.at)))
+    }
+
+    pub(super) fn recall(&self) {
+        if let Contents::Lent(lent) = &self.contents {
+            lent.is_recalled.store(true, Relaxed);
+        }
+    }
+
+    /// Ends its loan, if no other thread has that any more.
+    pub(super) fn take_back(&mut self) {
+        self.contents = match std::mem::replace(&mut self.contents, Contents::Absent) {
+            Contents::Lent(lent) => Arc::try_unwrap(lent)
+                .map_or_else(Contents::Lent, |it| Contents::Held(Box::new(it.standby))),
+            other => other,
+        };
+    }
+
+    /// Takes a peer's copy as of an accepted epoch, and returns what it held.
+    pub(super) fn replace(
+        &mut self,
+        copy: Box<Standby>,
+        epoch: Epoch,
+        cx: &Context,
+    ) -> Option<Standby> {
+        assert!((self.at..=cx.history.last_epoch()).contains(&epoch), "a copy is outside the log");
+        self.at = epoch;
+        let old = self.forget_through_its_epoch(&cx.history);
+        self.contents = Contents::Held(copy);
+        self.extend_reach(cx);
+        old
     }
 
     /// Whether a planned view waits for it, and its feed does not work. It is loaded all the same, and kept however far it
@@ -106,9 +160,13 @@ impl Replica {
         }
     }
 
-    /// Gives up its contents, and waits to be loaded from the newest checkpoint or a later one.
+    /// Gives up its contents, and waits for new ones as of the newest checkpoint or later.
     pub(super) fn start_over(&mut self, history: &History) -> Option<Standby> {
         self.at = self.at.max(history.base());
+        self.forget_through_its_epoch(history)
+    }
+
+    fn forget_through_its_epoch(&mut self, history: &History) -> Option<Standby> {
         self.parts.retain(|((epoch, _), _)| *epoch > self.at);
         (self.reach, self.wanted_reach) = (self.reach.max(self.at), history.last_epoch());
         self.stuck_since = None;
@@ -117,10 +175,10 @@ impl Replica {
 
     /// Returns to the checkpoint at `base`, if it has passed that.
     pub(super) fn roll_back(&mut self, base: Epoch) {
-        if let Contents::Held(standby) = &mut self.contents
-            && self.at > base
-        {
-            standby.roll_back(base);
+        match &mut self.contents {
+            Contents::Held(standby) if self.at > base => standby.roll_back(base),
+            Contents::Lent(_) if self.at > base => self.contents = Contents::Absent,
+            _ => {}
         }
         (self.at, self.reach) = (self.at.min(base), self.reach.min(base));
     }
@@ -173,7 +231,7 @@ impl Replica {
     }
 
     pub(super) fn can_apply(&self) -> bool {
-        self.is_held() && self.at < self.reach
+        matches!(self.contents, Contents::Held(_)) && self.at < self.reach
     }
 
     /// Fetches the rows that about `bytes` of its next writes need, without waiting for the disk. Returns the last

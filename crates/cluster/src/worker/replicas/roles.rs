@@ -2,8 +2,8 @@
 //!
 //! It must hold those that it owns or stores, and those that a planned view would give it. Standbys get the memory
 //! for state that is left: first those of this view, with third copies last, then those of the planned one. A worker that is no member
-//! keeps what it has as standbys, for as long as it can follow them. So one that was evicted by mistake
-//! gets its partitions back without the store.
+//! keeps what it has as standbys, and copies again from peers what it had as a member. So one that was evicted by
+//! mistake, or was cut off for long, gets its partitions back without the store.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -61,7 +61,7 @@ impl Replicas {
         let mut unwanted = Vec::from_iter(unwanted.map(|(_, replica)| replica));
 
         let (history, base) = (&cx.history, cx.history.base());
-        // Earlier owners may be gone, so a new standby waits for a checkpoint of this view.
+        // Earlier owners may be gone, so only a checkpoint of this view is worth loading.
         let is_recent = history.checkpoint().is_none() || history.log().has_saved_home();
         let mut first_unread = history.last_epoch();
         for (id, role) in roles {
@@ -73,6 +73,9 @@ impl Replicas {
                 if role != Role::Owner || can_recover {
                     let is_promotion = role == Role::Owner && replica.role != role;
                     self.promoted += usize::from(is_promotion && replica.is_held());
+                    if is_promotion {
+                        replica.recall();
+                    }
                     replica.role = role;
                     replica.is_loaded_as_owner &= role == Role::Owner;
                     continue;
@@ -91,6 +94,7 @@ impl Replicas {
         self.read_cuts_after(history, first_unread);
         discard(cx, unwanted.iter_mut().filter_map(Replica::take_standby));
         self.cancel_unwanted_load(cx);
+        self.cancel_unwanted_copies(cx);
         self.sweep.wake_by(cx.now.elapsed);
     }
 
@@ -119,8 +123,15 @@ impl Replicas {
         let is_third_copy =
             |id: PartitionId| home.index_of(me).is_some() && home.standby_of(id) != Some(me);
         let mut standbys = match home.index_of(me) {
-            Some(_) => cx.history.standbys_of(me),
-            None => all_held().filter(|_| cx.is_clusters_version()).collect(),
+            Some(index) => {
+                let is_holder = |id: &PartitionId| home.holders(*id).any(|it| it == index);
+                self.assigned = home.partitions().filter(is_holder).collect();
+                cx.history.standbys_of(me)
+            }
+            None if cx.is_clusters_version() => {
+                self.assigned.union(&all_held().collect()).copied().collect()
+            }
+            None => Vec::new(),
         };
         standbys.retain(|id| !roles.contains_key(id));
         self.too_large.retain(|_, (_, until)| *until > cx.now.elapsed);

@@ -1,7 +1,7 @@
 //! Keeps standbys up to date, in the time that the engine's thread spends waiting for other workers.
 //!
 //! A *sweep* goes through the replicas in small slices, and takes each as far as it can. At its end the
-//! worker drops those that are stuck, subscribes to the owners of the rest, and starts the next load.
+//! worker replaces those that are stuck, answers its peers, subscribes to the owners, and starts the next copy or load.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use epochwright_engine::{Epoch, Partition, PartitionId};
 
 use super::Replicas;
 use super::replica::Role;
+use crate::tuning::TUNING;
 use crate::worker::epoch::load_meter::LoadMeter;
 use crate::worker::{Context, Effect, Wake};
 use crate::{FedParts, Member, PartitionSet, Subscription};
@@ -23,9 +24,6 @@ const SLICE_BYTES: usize = 32 << 10;
 const MAX_DELAY: Duration = SWEEP_GAP.saturating_mul(5);
 /// What it then applies at a time, as a recovery does.
 pub(super) const URGENT_SLICE_BYTES: usize = 8 * SLICE_BYTES;
-/// A standby that is behind the newest checkpoint is loaded again once it has waited this long for
-/// one epoch's writes.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -38,7 +36,7 @@ pub(super) struct Sweep {
     /// What owners have fed in views that this worker has yet to read, and its size.
     early: Vec<(u64, FedParts)>,
     early_bytes: usize,
-    /// The fingerprint of a planned view that needs nothing more from the store.
+    /// The fingerprint of a planned view that needs no more copies.
     pub(super) prepared: Option<u64>,
     pub(super) bytes: usize,
     holds: PartitionSet,
@@ -131,9 +129,12 @@ impl Replicas {
             }
         }
         self.sweep.unfed_since = self.all.values().filter_map(|it| it.unfed_since).min();
-        self.give_up(cx, |it| {
-            it.stuck_since.is_some_and(|at| now - at >= PATIENCE) && !it.is_unfed_heir(now)
+        self.copy_from_peers(cx);
+        self.give_up(cx, |awaits_copy, it| {
+            it.stuck_since.is_some_and(|at| now - at >= TUNING.copies.patience)
+                && !(awaits_copy || it.is_unfed_heir(now))
         });
+        self.lend(cx);
         self.checks.advance(&mut cx.effects);
         self.find_holes(cx);
         self.subscribe(cx);

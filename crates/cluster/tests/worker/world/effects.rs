@@ -1,11 +1,14 @@
 //! Performs a worker's effects, and records them in the transcript.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_assembly::{Assembly, Part, Receipt};
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
-use epochwright_cluster::{Checkpoint, ControlRecord, InputRecord, Intent, ScreenedBatch};
+use epochwright_cluster::{
+    Checkpoint, ControlRecord, InputRecord, Intent, Loan, ScreenedBatch, Transfer,
+};
 use epochwright_engine::{Answer, Partition, PartitionId, Reply, WorkerIndex};
 
 use super::World;
@@ -25,6 +28,7 @@ impl World {
             Effect::SendMessage(_) => "messages",
             Effect::Save(_) => "saves",
             Effect::Load { .. } => "loads",
+            Effect::Lend { .. } => "loans",
             Effect::ClaimStore(_) => "claims",
             Effect::InspectStore(_) => "listings",
             Effect::Audit { .. } => "audits",
@@ -140,6 +144,11 @@ impl World {
                 };
                 self.tell(name, event);
             }
+            Effect::Copy(Transfer { number, .. }) if self.has_no_copies => {
+                self.tell(name, Event::TransferEnded { number, has_failed: false });
+            }
+            Effect::Copy(transfer) => self.ask_for_copies(name, transfer),
+            Effect::Lend { number, loan } => self.lend(name, number, loan),
             Effect::Check { .. } => {
                 self.say(name, "checks what a checkpoint has changed");
                 self.tell(name, Event::Checked);
@@ -210,9 +219,42 @@ impl World {
             }
             Effect::PauseShard { .. }
             | Effect::CancelLoads
+            | Effect::CancelCopies
             | Effect::Fetch { .. }
             | Effect::Discard(_)
             | Effect::Observe(_) => {}
+        }
+    }
+
+    fn ask_for_copies(&mut self, name: &str, transfer: Transfer) {
+        let (source, request) = (transfer.source.name.clone(), transfer.request.clone());
+        self.say(name, format!("asks {source} for copies of {:?}", request.partitions));
+        let is_there = self.nodes.get(&source).is_some_and(|it| !it.frozen)
+            && self.members[&source] == transfer.source
+            && !self.broken.contains(&(source.clone(), name.into()));
+        if !is_there {
+            let number = transfer.number;
+            return self.tell(name, Event::TransferEnded { number, has_failed: true });
+        }
+        let asked = Rc::new((name.to_owned(), transfer, request.partitions.len().into()));
+        for partition in request.partitions {
+            let number = self.transfers.len() as u64;
+            self.transfers.push(Rc::clone(&asked));
+            self.tell(&source, Event::CopyWanted { number, partition, least: request.least });
+        }
+    }
+
+    fn lend(&mut self, name: &str, number: u64, loan: Option<Loan>) {
+        let (to, transfer, missing) = &*Rc::clone(&self.transfers[number as usize]);
+        match loan.map(Loan::into_image).inspect(|_| self.tell(name, Event::LoanEnded)) {
+            Some(Some(image)) => {
+                self.tell(to, Event::Copied(transfer.receive(&image.into_message()).unwrap()));
+            }
+            Some(None) => self.say(name, "has recalled a loan"),
+            None => self.say(name, "declines"),
+        }
+        if missing.replace(missing.get() - 1) == 1 {
+            self.tell(to, Event::TransferEnded { number: transfer.number, has_failed: false });
         }
     }
 

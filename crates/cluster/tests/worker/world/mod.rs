@@ -2,8 +2,10 @@
 
 mod effects;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use epochwright_assembly::{Assembly, Part, Receipt};
 use epochwright_cluster::worker::{Effect, Event, Identity, LogSpace, Now, Settings, Worker};
 use epochwright_cluster::{
     ControlLog, ControlRecord, Drain, Feed, HeldReplies, Intent, Member, Preview, ReadBatch,
-    Subscription, ViewNumber, next_view, version_hash,
+    Subscription, Transfer, ViewNumber, next_view, version_hash,
 };
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
@@ -42,6 +44,7 @@ pub(crate) struct World {
     pub(crate) is_busy: bool,
     /// For each record that an epoch took.
     pub(crate) waits: Vec<Duration>,
+    pub(crate) has_no_copies: bool,
     millis: u64,
     nodes: BTreeMap<String, Node>,
     members: BTreeMap<String, Member>,
@@ -55,6 +58,8 @@ pub(crate) struct World {
     /// The effects that were held, and whose they are.
     delayed: Vec<(String, Effect)>,
     broken: BTreeSet<(String, String)>,
+    /// By the number of each partition's request, who has asked, and how many answers are missing.
+    transfers: Vec<Rc<(String, Transfer, Cell<usize>)>>,
 }
 
 #[derive(Default)]

@@ -78,6 +78,10 @@ impl Drop for Content {
 }
 
 impl Cell {
+    pub(crate) fn value(&self) -> Option<Arc<[u8]>> {
+        self.content.lock().as_ref().map(|content| content.value.clone())
+    }
+
     fn charge_to(&self, meter: &Meter) {
         self.content.lock().iter_mut().for_each(|content| content.charge_to(Some(meter)));
     }
@@ -122,7 +126,7 @@ impl Large {
     }
 
     pub(crate) fn value(&self) -> Option<Arc<[u8]>> {
-        self.cell()?.content.lock().as_ref().map(|content| content.value.clone())
+        self.cell()?.value()
     }
 
     /// As [`value`](Self::value), for a transaction. The cache then keeps it for longer.
@@ -167,7 +171,7 @@ impl Large {
         Some(Absent { partition, key: key().into(), value_id: self.value_id(), cell })
     }
 
-    fn cell(&self) -> Option<&Arc<Cell>> {
+    pub(crate) fn cell(&self) -> Option<&Arc<Cell>> {
         match self {
             Self::Held(_, cell) => Some(cell),
             Self::Elsewhere(_) => None,

@@ -44,6 +44,10 @@ pub(crate) struct SharedValue {
 }
 
 impl SharedValue {
+    pub(crate) fn of(value: &[u8]) -> Self {
+        Self { leaf: value.into(), range: 0..value.len() }
+    }
+
     pub(crate) fn value(&self) -> &[u8] {
         &self.leaf[self.range.clone()]
     }

@@ -8,6 +8,8 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use super::undo::Undo;
 use super::{Partition, split_field_key};
 use crate::model::large::Large;
@@ -18,20 +20,20 @@ use crate::{Changes, Epoch, Unpublished};
 
 /// The state after one epoch. It also stands for the later epochs that changed nothing.
 pub(super) struct Savepoint {
-    epoch: Epoch,
-    place: Place,
-    replies: Mark,
+    pub(super) epoch: Epoch,
+    pub(super) place: Place,
+    pub(super) replies: Mark,
     /// Encoded, or empty if there were none.
-    deferred: Vec<u8>,
+    pub(super) deferred: Vec<u8>,
     /// The large fields that have been written since, each as it was before that write.
     pub(super) values: Vec<(Vec<u8>, Option<Large>)>,
     /// The events that have left the outbox since.
-    published: Published,
+    pub(super) published: Published,
 }
 
 /// How far the before-images had grown since a checkpoint.
-#[derive(Clone, Copy, PartialEq)]
-struct Place {
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Place {
     checkpoint: Epoch,
     stretch: StretchLength,
     entries: usize,

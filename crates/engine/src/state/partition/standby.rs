@@ -12,7 +12,7 @@ use crate::{Changes, Disk, DiskError, Epoch, PartitionId, Unpublished, Urgency};
 /// [promoted](crate::Engine::promote), it knows what the store lacks. It keeps no reply that the store has,
 /// and such a large value only in [an engine's cache](crate::Engine::release_standby).
 pub struct Standby {
-    partition: Partition,
+    pub(super) partition: Partition,
 }
 
 impl Standby {

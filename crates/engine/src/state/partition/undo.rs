@@ -25,7 +25,7 @@ pub(super) struct Undo {
     /// The checkpoint's epoch, or 0 for the state that was installed.
     pub(super) epoch: Epoch,
     /// The cluster's time then, or 0.
-    time: u64,
+    pub(super) time: u64,
     /// The stream up to the next checkpoint, once that has been taken. It has the rows' before-images.
     pub(super) stretch: Arc<Stretch>,
     /// The large fields that have been written since, each as it was before the first such write.
@@ -39,10 +39,10 @@ pub(super) struct Undo {
     /// The large values that have been written since. The next checkpoint stores them.
     pub(super) written: Vec<Weak<Cell>>,
     /// The memory that only the next checkpoint's changes hold.
-    taken_bytes: usize,
+    pub(super) taken_bytes: usize,
     pub(super) replies: Mark,
-    deferred: Vec<Admitted>,
-    event_outbox: EventOutbox,
+    pub(super) deferred: Vec<Admitted>,
+    pub(super) event_outbox: EventOutbox,
 }
 
 impl Undo {
