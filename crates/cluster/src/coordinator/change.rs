@@ -109,7 +109,7 @@ impl Coordinator {
             .or_else(|| self.recall(now, &health))
             .or_else(|| self.add_memory(&health, &ready))
             .or_else(|| self.upgrade(now, &health, &others))
-            .or_else(|| self.resize(&health, ready))
+            .or_else(|| self.resize(now, &health, ready))
             .or_else(|| self.rebalance(&health))
     }
 
@@ -303,10 +303,16 @@ impl Coordinator {
         )
     }
 
-    fn resize(&self, health: &ClusterHealth<'_>, mut ready: Vec<&Member>) -> Option<Change> {
+    fn resize(
+        &self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+        mut ready: Vec<&Member>,
+    ) -> Option<Change> {
         let is_leaving = |member| health.heard_from(member).is_some_and(|m| m.condition.leaving);
         let staying = || health.members.iter().filter(|member| !is_leaving(member));
         ready.retain(|spare| staying().all(|member| member.name != spare.name));
+        ready.retain(|spare| !self.moves.has_left_out(now, spare));
         let members = Vec::from_iter(staying().chain(ready).cloned());
         (self.is_settled() && !members.is_empty() && members != health.members).then_some(Change {
             members,

@@ -63,6 +63,8 @@ use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
 
 /// How often a coordinator examines the heartbeats. It is well below the shortest timeout.
 const POLL_INTERVAL: Duration = TUNING.detection.tick.saturating_mul(2);
+/// Among many spares, one comes or goes at nearly every moment. That puts a resize off for at most this long.
+const LONGEST_RESIZE_DELAY: Duration = TUNING.views.resize_delay.saturating_mul(4);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -109,6 +111,8 @@ pub struct Coordinator {
     balance: Balance,
     /// The change that is wanted, and when it falls due.
     pending: Option<(Change, Duration)>,
+    /// Since when some resize or other has been wanted.
+    resizing_since: Option<Duration>,
     /// While a bootstrap is wanted.
     gathering: Option<Gathering>,
     /// The earliest time for the next test of the log.
@@ -141,6 +145,7 @@ impl Coordinator {
             moves: Moves::default(),
             balance: Balance::default(),
             pending: None,
+            resizing_since: None,
             gathering: None,
             next_log_test: Duration::ZERO,
         }
@@ -281,9 +286,13 @@ impl Coordinator {
         let since = bootstrap.map_or(now, |change| {
             self.gathering.get_or_insert_with(|| Gathering::new(now)).last_arrival(now, change)
         });
+        let is_resize = wanted.as_ref().is_some_and(|change| change.reason == Reason::Resize);
+        let resizing_since = self.resizing_since.filter(|_| self.pending.is_some());
+        self.resizing_since = is_resize.then(|| resizing_since.unwrap_or(now));
         if wanted.as_ref() != self.pending.as_ref().map(|(change, _)| change) {
             self.pending = wanted.map(|change| {
-                let due = since + change.delay;
+                let latest = self.resizing_since.map(|it| it + LONGEST_RESIZE_DELAY);
+                let due = (since + change.delay).min(latest.unwrap_or(Duration::MAX));
                 (change, due)
             });
         }
@@ -314,7 +323,8 @@ impl Coordinator {
             (_, Some(view)) => self.balance.plan(view, change.members.clone(), &health),
         };
         let record = if change.reason.is_planned() {
-            self.moves.next_record(now, &health, &change.members, plan)?
+            let has_dropped_out = |it: &_| self.probation.has_dropped_out(it);
+            self.moves.next_record(now, &health, &change.members, has_dropped_out, plan)?
         } else {
             *due = now + TUNING.views.proposal_timeout;
             let follows_outage = change.is_for_outage(&health, &self.probation);

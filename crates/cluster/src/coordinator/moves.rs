@@ -1,8 +1,9 @@
 //! Carries out a planned view change: announces it, repeats it, and marks it ready.
 //!
 //! Coordinators need not agree. One that wants the same members as the current intent adopts it,
-//! whoever proposed it. One that wants all of its changes and more replaces it. Any other waits for
-//! the intent to happen or to expire.
+//! whoever proposed it. One that wants all of its changes and more replaces it. So does one that has seen a
+//! newcomer drop out, and nobody puts that newcomer back while others keep dropping out. A move so shrinks to the steady newcomers, and the
+//! others join in a later one. Any other coordinator waits for the intent to happen or to expire.
 //!
 //! A worker is *prepared* once it holds all that it gains, and the view is then a swap. That includes its new
 //! standbys, as far as they fit, so a failure just after the view needs no load either. Only being prepared
@@ -30,6 +31,9 @@ const STUCK_NEWCOMER: Duration = Duration::from_secs(45);
 /// A member whose load has made none for this long leaves its gains to the others. That is
 /// sooner, since a mistake costs only some balance.
 const STUCK_MEMBER: Duration = Duration::from_secs(20);
+/// A move that has lost no newcomer for this long takes the lost ones back. They could otherwise wait for ever behind
+/// one that is stuck.
+const STEADY_MOVE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct Moves {
@@ -38,6 +42,9 @@ pub(super) struct Moves {
     quiet_until: Duration,
     /// The fingerprint of the last intent that may avoid stuck members, whoever has proposed it.
     detour: Option<u64>,
+    /// The incarnations of the newcomers that earlier intents of the current move had, and have lost.
+    left_out: BTreeSet<u64>,
+    left_out_until: Duration,
     /// Whether the next intent may follow others that the log has dropped.
     pub(super) has_gap: bool,
 }
@@ -62,6 +69,13 @@ impl Moves {
         {
             self.detour = Some(fingerprint);
         }
+        self.left_out.retain(|_| now < self.left_out_until);
+        let planned = self.seen(now).into_iter().flat_map(|it| &it.intent.view.members);
+        let lost = planned.filter(|it| !intent.view.members.contains(it));
+        for incarnation in Vec::from_iter(lost.map(|it| it.incarnation)) {
+            self.left_out.insert(incarnation);
+            self.left_out_until = now + STEADY_MOVE;
+        }
         let same = self.seen(now).filter(|seen| seen.fingerprint == fingerprint);
         let ready_since = same.and_then(|it| it.ready_since).or(intent.ready.then_some(now));
         let first_read = same.map_or(now, |seen| seen.first_read);
@@ -75,12 +89,20 @@ impl Moves {
         (self.current, self.quiet_until) = (Some(seen), now);
     }
 
+    /// Whether this spare has dropped out of the move that is under way.
+    pub(super) fn has_left_out(&self, now: Duration, spare: &Member) -> bool {
+        now < self.left_out_until
+            && self.left_out.contains(&spare.incarnation)
+            && self.seen(now).is_some_and(|it| !it.intent.view.members.contains(spare))
+    }
+
     /// What to append now, if anything, on the way to a view with these members.
     pub(super) fn next_record(
         &mut self,
         now: Duration,
         health: &ClusterHealth<'_>,
         members: &[Member],
+        has_dropped_out: impl Fn(&Member) -> bool,
         plan: impl Fn() -> View,
     ) -> Option<ControlRecord> {
         // A view that does not fit, or cannot be loaded, would stop all commits. It is never forced.
@@ -98,10 +120,16 @@ impl Moves {
         let is_dead_end = |seen: &SeenIntent| {
             lacks_memory && self.detour == Some(seen.fingerprint) && plan() != seen.intent.view
         };
+        let steady = |seen: &SeenIntent| {
+            let mut steady = seen.intent.view.members.clone();
+            steady.retain(|it| health.members.contains(it) || !has_dropped_out(it));
+            steady
+        };
         let record = match self.seen(now) {
-            Some(seen) if !includes_changes(health, members, &seen.intent.view.members) => None,
+            Some(seen) if !includes_changes(health, members, &steady(seen)) => None,
             Some(seen)
                 if includes_changes(health, &seen.intent.view.members, members)
+                    && includes_changes(health, members, &seen.intent.view.members)
                     && !is_dead_end(seen) =>
             {
                 let detour = seen.around_stuck_members(now, health);

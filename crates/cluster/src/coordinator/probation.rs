@@ -3,7 +3,7 @@
 //! The spare must reach the log, the store and every member that it watches, and be about as fast
 //! as the members. After a failure it must reach them continuously for a time that backs off, and
 //! keep up for that much longer than it is slow. A failure is an eviction, or dropping out of a
-//! planned view, which restarts every load. Once a spare has passed, its speed is no longer
+//! planned view, which is then planned again. Once a spare has passed, its speed is no longer
 //! checked, since its own load may slow it.
 //!
 //! Every spare fails for a moment after a new view, and that does not restart its time. Otherwise
@@ -30,6 +30,8 @@ struct Record {
     member_since: Option<Duration>,
     healthy_since: Option<Duration>,
     has_passed: bool,
+    /// It has failed after it had passed, and has not passed again.
+    has_dropped_out: bool,
     last_seen: Duration,
 }
 
@@ -96,6 +98,10 @@ impl Probation {
         self.records.get(&member.incarnation).is_some_and(|record| record.was_evicted)
     }
 
+    pub(super) fn has_dropped_out(&self, spare: &Member) -> bool {
+        self.records.get(&spare.incarnation).is_some_and(|record| record.has_dropped_out)
+    }
+
     pub(super) fn was_recalled(&self, member: &Member) -> bool {
         self.records.get(&member.incarnation).is_some_and(|record| record.was_recalled)
     }
@@ -129,6 +135,7 @@ impl Probation {
             if record.has_passed || baseline.keeps_up(spare) {
                 let since = *record.healthy_since.get_or_insert(now);
                 record.has_passed |= now - since >= record.term;
+                record.has_dropped_out &= !record.has_passed;
             } else if let Some(since) = &mut record.healthy_since {
                 // A crowded machine slows every worker now and then. So the term runs backwards
                 // meanwhile, and does not begin again.
@@ -139,6 +146,7 @@ impl Probation {
             if !healthy.contains(worker) {
                 let has_dropped_out = std::mem::take(&mut record.has_passed);
                 if has_dropped_out {
+                    record.has_dropped_out = true;
                     let doubled = (2 * record.term).min(TUNING.detection.max_probation);
                     record.term = record.term.max(doubled).max(TUNING.detection.standstill);
                 }

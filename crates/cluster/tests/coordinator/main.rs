@@ -380,9 +380,7 @@ fn a_spare_that_comes_and_goes_soon_stops_changing_the_intent() {
     assert_eq!(Vec::from_iter((0..6).map(flap)), [5, 5, 5, 4, 4, 4].map(Some));
 }
 
-/// A known issue: see `journal/bugs/K66.md`.
 #[test]
-#[should_panic(expected = "nobody has joined")]
 fn a_growth_goes_on_although_its_newcomers_pause_in_turns() {
     let mut rig = Rig::running(4);
     for spare in 4..36 {
@@ -398,6 +396,18 @@ fn a_growth_goes_on_although_its_newcomers_pause_in_turns() {
         rig.workers.iter_mut().for_each(|it| it.preloads = true);
     }
     panic!("nobody has joined in 30 s");
+}
+
+#[test]
+fn a_growth_ends_although_some_newcomer_is_paused_at_every_moment() {
+    let mut rig = Rig::running(4);
+    (4..36).for_each(|spare| rig.start(spare));
+    for spare in (4..36).cycle().take(40) {
+        // A member that pauses would be evicted.
+        rig.frozen = Vec::from_iter((!rig.members().contains(&spare)).then_some(Worker(spare)));
+        rig.run(300);
+    }
+    assert_eq!(rig.members().len(), 36);
 }
 
 #[test]
