@@ -18,16 +18,17 @@ The second run shows that the growth itself pauses nothing.
 **Cause of the growth that does not end.** A coordinator marks a move ready only while it wants every newcomer in it. One that misses a heartbeat or a probe drops out, for a second at first, and the move then expires and is planned again. Its return changes the plan once more.
 Among 32 starved newcomers, one is nearly always out. In the second run they were given new partitions 409 times. The logs do not say which test each of them missed. The first sighting fits: its store refused reads, and its plan changed several times.
 
-**Fix.** None. We weighed three rules, and built none.
+**Fix.** A coordinator that sees a newcomer drop out plans the move again at once, without it. No coordinator puts it back until the plan has lost nobody for 5 s, so the plan shrinks to the steady newcomers, and the others join in later moves.
+Spares that come and go put a plan off for at most 1.6 s. And [copies from peers](../copies-from-peers.md) make a new plan cheap. We had weighed three other rules.
 
 | rule | why not |
 |---|---|
 | Keep a newcomer through a lapse of 2 s. | A view could then take in a worker that has just frozen or lost the store. That stops commits, where a late growth stops nothing. |
-| Let the plan only shrink after some time. | A later, healthy newcomer would wait behind one whose load is stuck. |
+| Let the plan only shrink, however long it takes. | A later, healthy newcomer would wait behind one whose load is stuck. The 5 s end that wait. |
 | Let every drop-out lengthen the wait of all later ones. | A few would join, and the rest would need 32 s without a lapse. |
 
-**Test.** `a_growth_goes_on_although_its_newcomers_pause_in_turns` is expected to fail.
+**Test.** `a_growth_goes_on_although_its_newcomers_pause_in_turns`, `a_growth_ends_although_some_newcomer_is_paused_at_every_moment`.
 
-**Cost.** None, since nothing has changed.
+**Cost.** Such a growth takes several views instead of one.
 
-**Still open.** Adding a few workers at a time should avoid it.
+**Limits.** The pauses of the first run came from a log without CPU time, which this does not change. We did not repeat that run with 96 processes.

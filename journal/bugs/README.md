@@ -493,7 +493,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [K57](K57.md) | Returning workers wait for standbys that are loading | fixed |
 | [K58](K58.md) | A move of the log into Kafka can be spoilt | fixed |
 | [K60](K60.md) | 17 balances of a sale were never explained | likely explained |
-| [K66](K66.md) | A growth by many workers does not finish on starved machines | open |
+| [K66](K66.md) | A growth by many workers does not finish on starved machines | fixed |
 | [K68](K68.md) | A long call that was reported late was not set aside | fixed |
 | [K69](K69.md) | A bystander beside a flood had calls shed on a starved machine | fixed |
 
