@@ -21,8 +21,8 @@ pub struct CopyRequest {
     pub partitions: Vec<PartitionId>,
     /// Each copy must have reached this epoch. The owners' feeds bring the later ones.
     pub least: Epoch,
-    /// A planned view waits for them.
-    pub is_planned: bool,
+    /// The most bytes to send in a second.
+    pub rate: u32,
 }
 
 impl CopyRequest {
@@ -36,7 +36,7 @@ impl CopyRequest {
 
     /// The least time in which a peer sends so many bytes of its answer.
     pub fn time_for(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / TUNING.copies.rate(self.is_planned))
+        Duration::from_secs_f64(bytes as f64 / f64::from(self.rate).max(TUNING.copies.min_rate))
     }
 }
 

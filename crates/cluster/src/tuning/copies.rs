@@ -3,11 +3,17 @@
 use std::time::Duration;
 
 pub(crate) struct Copies {
-    /// The bytes a second at which a worker gets the partitions that a planned view will give it, as their
+    /// The most bytes a second at which a worker gets the partitions that a planned view will give it, as their
     /// owner or their standby.
     move_rate: f64,
     /// The same for other standbys. After a failure all workers make some at once, beside their calls.
     standby_rate: f64,
+    /// What a machine that takes part in the steps sends or gets in the time of one epoch. Copies so add little to each
+    /// epoch, and slow down as the epochs do.
+    pub(crate) epoch_bytes: f64,
+    /// Longer epochs slow them down no further, since an overloaded cluster must be able to grow.
+    pub(crate) longest_epoch: Duration,
+    pub(crate) min_rate: f64,
     /// A standby that has waited this long for one epoch's writes is replaced.
     pub(crate) patience: Duration,
     /// For how long a worker lets its own copy catch up with a request, before it declines.
@@ -30,6 +36,9 @@ impl Copies {
 pub(super) const COPIES: Copies = Copies {
     move_rate: 64e6,
     standby_rate: 16e6,
+    epoch_bytes: 1e6,
+    longest_epoch: Duration::from_millis(100),
+    min_rate: 200e3,
     patience: Duration::from_secs(2),
     source_patience: Duration::from_millis(500),
     max_pause: Duration::from_secs(8),

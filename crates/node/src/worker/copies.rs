@@ -23,7 +23,7 @@ use super::inbox::{Inbox, InboxMessage, Task};
 use crate::tuning::TUNING;
 
 /// A copy is sent in pieces of this size, so that no frame of a step waits long behind it.
-const PIECE_BYTES: usize = 128 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 /// A peer that has waited this long for one copy to begin should try another source.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
@@ -58,6 +58,7 @@ impl Copies {
                 asked = transfer.request.partitions.len(),
                 partitions = sizes.len(),
                 bytes = sizes.iter().sum::<usize>(),
+                rate = transfer.request.rate,
                 took = ?began.elapsed(),
                 error = error.as_ref().map(tracing::field::display),
                 "copied standbys"
@@ -123,10 +124,15 @@ async fn receive(
 }
 
 /// Serves one request. All peers take turns, which bounds this worker's memory and the rate at which it sends.
-pub(super) async fn serve(mut link: Link, inbox: Inbox, turns: Arc<Mutex<()>>) -> io::Result<()> {
+/// `turns` has the time at which the next piece is due.
+pub(super) async fn serve(
+    mut link: Link,
+    inbox: Inbox,
+    turns: Arc<Mutex<Instant>>,
+) -> io::Result<()> {
     let asked = timeout(TUNING.network.handshake_timeout, frames::read_long(&mut link)).await??;
     let request = CopyRequest::decode(&asked).map_err(io::Error::other)?;
-    let mut due = Instant::now();
+    let mut end = Instant::now();
     for &partition in &request.partitions {
         let mut making = pin!(async {
             let (turn, (answer, answered)) = (turns.lock().await, oneshot::channel());
@@ -143,18 +149,25 @@ pub(super) async fn serve(mut link: Link, inbox: Inbox, turns: Arc<Mutex<()>>) -
                 Err(_) => send(&mut link, &0_u64.to_be_bytes()).await?,
             }
         };
-        let Some((_turn, message)) = made else { continue };
+        let Some((mut due, message)) = made else { continue };
         send(&mut link, &(message.len() as u64).to_be_bytes()).await?;
         for piece in message.chunks(PIECE_BYTES) {
-            // A timer is late by up to a millisecond, which would slow many small copies down.
-            if due > Instant::now() + request.time_for(PIECE_BYTES) {
-                sleep_until(due).await;
-            }
-            due = due.max(Instant::now()) + request.time_for(piece.len());
+            wait_until(*due).await;
+            end = Instant::now().max(*due) + request.time_for(piece.len());
+            *due = end;
             send(&mut link, piece).await?;
         }
     }
+    // The peer then asks the next source.
+    wait_until(end).await;
     link.shutdown().await
+}
+
+/// A timer is late by up to a millisecond, which would slow many small copies down.
+async fn wait_until(due: Instant) {
+    if due > Instant::now() + Duration::from_millis(2) {
+        sleep_until(due).await;
+    }
 }
 
 async fn send(link: &mut Link, bytes: &[u8]) -> io::Result<()> {

@@ -9,7 +9,7 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::gateways::Gateways;
 use super::inbox::{Inbox, InboxMessage};
@@ -32,7 +32,7 @@ pub(super) struct Handlers {
     pub(super) status_recorder: StatusRecorder,
     pub(super) feed: watch::Receiver<Feed>,
     pub(super) id_lister: Arc<IdLister>,
-    pub(super) copy_turns: Arc<Mutex<()>>,
+    pub(super) copy_turns: Arc<Mutex<Instant>>,
 }
 
 pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {

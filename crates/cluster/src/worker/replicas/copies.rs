@@ -70,6 +70,16 @@ impl Replicas {
             && !(self.may_have_diverged || cx.may_have_diverged())
     }
 
+    /// Gives the epoch after which a replica needs its owner's feed. The old outputs would be a burst for every
+    /// owner, and a peer's copy has them.
+    pub(super) fn fed_after(&self, cx: &Context) -> impl Fn(&Replica) -> Epoch + use<> {
+        let may_copy = self.all.values().any(Replica::is_absent) && self.may_copy(cx);
+        move |replica| {
+            let expects_copy = may_copy && replica.is_absent() && !replica.search.has_failed;
+            if expects_copy { replica.wanted_reach.max(replica.reach) } else { replica.reach }
+        }
+    }
+
     /// The absent replicas that no peer is expected to give.
     pub(super) fn left_to_the_store(&self, cx: &Context) -> Vec<PartitionId> {
         let absent = self.all.iter().filter(|(id, it)| it.is_absent() && !self.copies.awaits(**id));
@@ -109,12 +119,17 @@ impl Replicas {
         self.copies.avoided.retain(|_, until| *until > now);
         let (mut first, mut partitions) = (None, Vec::new());
         for &(role, id) in due {
-            let search = &mut self.all.get_mut(&id).expect("it is due").search;
+            let replica = self.all.get_mut(&id).expect("it is due");
+            let (is_behind, search) = (replica.reach < replica.wanted_reach, &mut replica.search);
             let is_open = |it: &&Member| {
                 !search.asked.contains(&it.incarnation)
                     && !self.copies.avoided.contains_key(&it.incarnation)
             };
             let Some(source) = sources(cx, id).into_iter().find(is_open) else {
+                // The store's checkpoint needs older writes than the feeds were asked for.
+                if !search.has_failed && is_behind {
+                    self.sweep.subscribe_again();
+                }
                 search.end_round(now, true);
                 continue;
             };
@@ -131,7 +146,7 @@ impl Replicas {
         let transfer = Transfer {
             number: self.copies.count,
             source: source.clone(),
-            request: CopyRequest { partitions, least, is_planned: role.is_planned() },
+            request: CopyRequest { partitions, least, rate: rate(cx, role, source) as u32 },
             secret: home.secret,
             partitions: home.placement.owners.len(),
             disk: cx.disk.clone(),
@@ -205,6 +220,20 @@ impl Replicas {
 /// A copy may have passed a checkpoint, whose changes this worker then could not store.
 fn can_take(cx: &Context, id: PartitionId, replica: &Replica) -> bool {
     replica.role != Role::Owner && cx.keeper.partitions().binary_search(&id).is_err()
+}
+
+/// The workers of a machine share its network, and all may be copying at once.
+fn rate(cx: &Context, role: Role, source: &Member) -> f64 {
+    let (history, tuning) = (&cx.history, &TUNING.copies);
+    let in_steps = |side: &Member| {
+        let members = history.view().into_iter().flat_map(|view| &view.members);
+        members.filter(|it| it.machine() == side.machine()).count()
+    };
+    let sharers = in_steps(source).max(in_steps(&cx.identity.member));
+    let epoch = history.last_cut().map_or(Duration::ZERO, |cut| cut.pace.took());
+    let spare =
+        tuning.epoch_bytes / (epoch.min(tuning.longest_epoch) * sharers as u32).as_secs_f64();
+    spare.min(tuning.rate(role.is_planned()))
 }
 
 /// The other holders of a partition. Those that no epoch waits for come first, and then those nearby.

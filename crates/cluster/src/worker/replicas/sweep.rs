@@ -59,6 +59,10 @@ impl Sweep {
         std::mem::take(&mut self.early)
     }
 
+    pub(super) fn subscribe_again(&mut self) {
+        self.subscribed.values_mut().for_each(Vec::clear);
+    }
+
     pub(super) fn clear(&mut self, effects: &mut VecDeque<Effect>) {
         effects.extend(std::mem::take(self).subscribed.into_keys().map(Effect::Unsubscribe));
     }
@@ -166,7 +170,7 @@ impl Replicas {
     /// worker follows all holders of its partitions, so that a handover changes no subscription.
     fn subscribe(&mut self, cx: &mut Context) {
         let (history, me) = (&cx.history, &cx.identity.member);
-        let mut wanted = BTreeMap::new();
+        let (mut wanted, fed_after) = (BTreeMap::new(), self.fed_after(cx));
         let mut want = |id: PartitionId, owner, reach: Epoch| {
             let (Member { incarnation, .. }, new): (&Member, _) =
                 (owner, Subscription { partitions: Vec::new(), after: reach, next: 0 });
@@ -181,11 +185,12 @@ impl Replicas {
             let lacked = history.cuts(replica.reach + 1..=history.last_epoch()).next();
             let views = [history.view(), lacked.and_then(|it| history.view_numbered(it.view))];
             let owners = views.into_iter().filter_map(|view| view?.owner_of(*id));
-            owners.for_each(|owner| want(*id, owner, replica.reach));
+            owners.for_each(|owner| want(*id, owner, fed_after(replica)));
         }
         if let Some(home) = history.log().home().filter(|it| !it.teams.is_empty()) {
             let in_engine = cx.engine.partitions().map(|it| (it.id(), history.last_epoch()));
-            for (id, reach) in self.all.iter().map(|(id, it)| (*id, it.reach)).chain(in_engine) {
+            for (id, reach) in self.all.iter().map(|(id, it)| (*id, fed_after(it))).chain(in_engine)
+            {
                 let holders = || home.holders(id).map(|it| &home.members[usize::from(it)]);
                 if holders().any(|it| it == me) {
                     holders().for_each(|holder| want(id, holder, reach));
