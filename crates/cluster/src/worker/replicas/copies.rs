@@ -94,6 +94,10 @@ impl Replicas {
         let (now, last) = (cx.now.elapsed, cx.history.last_epoch());
         let mut due = Vec::new();
         for (id, replica) in &mut self.all {
+            // A checkpoint has passed while it waited for a copy that did not come.
+            if replica.is_absent() && replica.at < cx.history.base() && !self.copies.awaits(*id) {
+                replica.start_over(&cx.history);
+            }
             let (reach, search) = (replica.reach, &mut replica.search);
             let since = search.stalled.filter(|it| it.0 == reach).map_or(now, |it| it.1);
             search.stalled = (reach < last).then_some((reach, since));
