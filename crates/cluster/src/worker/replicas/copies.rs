@@ -18,6 +18,9 @@ use crate::tuning::TUNING;
 use crate::worker::{Context, Effect};
 use crate::{CopyRequest, Member, PeerCopy, Transfer};
 
+/// The partitions of one request. It names a rate, which should follow the epochs.
+const MOST_ASKED: usize = 16;
+
 #[derive(Default)]
 pub(super) struct Copies {
     count: u64,
@@ -80,8 +83,13 @@ impl Replicas {
         }
     }
 
-    /// The absent replicas that no peer is expected to give.
+    /// The absent replicas that no peer is expected to give. There are none while peers are first asked for others,
+    /// so that a load has many, and the two do not add up their rates.
     pub(super) fn left_to_the_store(&self, cx: &Context) -> Vec<PartitionId> {
+        let mut expected = self.copies.expected.iter().filter_map(|id| self.all.get(id));
+        if expected.any(|it| it.is_absent() && !it.search.has_failed) {
+            return Vec::new();
+        }
         let absent = self.all.iter().filter(|(id, it)| it.is_absent() && !self.copies.awaits(**id));
         let may_copy = std::cell::LazyCell::new(|| self.may_copy(cx));
         let left =
@@ -107,7 +115,7 @@ impl Replicas {
                 && can_take(cx, *id, replica)
                 && !self.copies.awaits(*id)
             {
-                due.push((replica.role, *id));
+                due.push((replica.search.has_failed, replica.role, *id));
             }
         }
         let is_free = self.copies.source.is_none() && self.allowance.loads;
@@ -118,11 +126,11 @@ impl Replicas {
     }
 
     /// Asks the best source of the most urgent partition, for as many as it is the best source of.
-    fn ask(&mut self, cx: &mut Context, due: &[(Role, PartitionId)]) {
-        let (now, most) = (cx.now.elapsed, self.batch_size(cx));
+    fn ask(&mut self, cx: &mut Context, due: &[(bool, Role, PartitionId)]) {
+        let now = cx.now.elapsed;
         self.copies.avoided.retain(|_, until| *until > now);
         let (mut first, mut partitions) = (None, Vec::new());
-        for &(role, id) in due {
+        for &(_, role, id) in due {
             let replica = self.all.get_mut(&id).expect("it is due");
             let (is_behind, search) = (replica.reach < replica.wanted_reach, &mut replica.search);
             let is_open = |it: &&Member| {
@@ -137,7 +145,9 @@ impl Replicas {
                 search.end_round(now, true);
                 continue;
             };
-            if *first.get_or_insert((role, source)) == (role, source) && partitions.len() < most {
+            if *first.get_or_insert((role, source)) == (role, source)
+                && partitions.len() < MOST_ASKED
+            {
                 search.asked.push(source.incarnation);
                 partitions.push(id);
             }

@@ -12,7 +12,7 @@ use crate::ProgressCounter;
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, LoadTicket};
 
-/// A background load or a transfer takes this fraction of [`Settings::load_bytes`](crate::worker::Settings::load_bytes), and
+/// A background load takes this fraction of [`Settings::load_bytes`](crate::worker::Settings::load_bytes), and
 /// at least one partition. The writes that arrive meanwhile have to be kept.
 const BATCH_DIVISOR: usize = 8;
 
@@ -68,7 +68,7 @@ impl Replicas {
         self.load(cx, due, Some(TUNING.copies.rate(role.is_planned())));
     }
 
-    pub(super) fn batch_size(&self, cx: &Context) -> usize {
+    fn batch_size(&self, cx: &Context) -> usize {
         let room = cx.settings.load_bytes / BATCH_DIVISOR;
         self.usual_bytes(cx, |it| it.fixed_bytes() + it.spilled_bytes())
             .map_or(1, |bytes| (room / bytes.max(1)).max(1))
