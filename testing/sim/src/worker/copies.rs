@@ -53,7 +53,8 @@ async fn receive(host: &Host, transfer: &Transfer, progress: &ProgressCounter) -
             let at = world.below(message.len());
             message[at] ^= 1;
         }
-        host.tell(Event::Copied(transfer.receive(&message).ok()?));
+        let copy = world.unless_disk_is_lost(&host.process, || transfer.receive(&message))?;
+        host.tell(Event::Copied(copy.ok()?));
         progress.advance();
         world.count("copies from peers");
     }
@@ -66,7 +67,10 @@ pub(super) async fn lend(host: Host, number: u64, loan: Option<Loan>) {
     let (answer, Some(loan)) = (answer.expect("a request is answered once"), loan) else { return };
     let longest = if world.is_fault_period() && world.one_in(4) { 60 } else { 2 };
     host.during(LENDING, world.sleep_random(0..longest)).await;
-    match loan.into_image() {
+    let Some(image) = world.unless_disk_is_lost(&host.process, || loan.into_image()) else {
+        return;
+    };
+    match image {
         Some(image) => drop(answer.send(image.into_message())),
         None => world.count("loans that were recalled"),
     }
