@@ -209,7 +209,9 @@ fn each_call_of_a_batch_that_gets_one_503_counts_as_refused() {
         let stand_in = StandIn::start(None);
         stand_in.cluster.lock().refuse_batches = Some((code, 30));
         let report = finish(Workload::AllBuy, &options(&stand_in));
-        let refused = stand_in.cluster.lock().refused_whole.len() as u64;
+        let cluster = stand_in.cluster.lock();
+        assert_eq!(cluster.retried, cluster.refused_whole);
+        let refused = cluster.refused_whole.len() as u64;
         assert!(report.passed() && refused > 0, "{report}");
         assert_eq!((report.refused, report.lost, report.committed.count), (refused, 0, 2_000));
     }

@@ -16,6 +16,7 @@ use crate::history::{Reply, RequestKind};
 use crate::wire::ParsedReply;
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const RETRY: HeaderName = HeaderName::from_static("epochwright-retry");
 
 pub(super) struct Exchange {
     send_loop: Rc<SendLoop>,
@@ -196,6 +197,9 @@ impl Exchange {
         if let Some(id) = id {
             request = request.header(IDEMPOTENCY_KEY, id);
         }
+        if self.calls.iter().flatten().all(Open::is_retry) {
+            request = request.header(RETRY, "1");
+        }
         if let Some(token) = &self.send_loop.sender.target.token {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
@@ -216,7 +220,7 @@ impl Exchange {
             ParsedReply::Settled(reply) => self.send_loop.settle(open, reply, now),
             ParsedReply::Retry { overloaded } => {
                 self.gateway_failed |= !overloaded;
-                self.send_loop.retry(open, Failure::Refused, now);
+                self.send_loop.retry(open, Failure::Refused { overloaded }, now);
             }
         }
     }
@@ -228,8 +232,9 @@ impl Exchange {
             StatusCode::SERVICE_UNAVAILABLE => {
                 self.send_loop.complain(response);
                 // The other gateways are as full, and would only get this one's calls too.
-                self.gateway_failed = memchr::memmem::find(body, br#""overloaded""#).is_none();
-                self.retry_the_rest(Failure::Refused);
+                let overloaded = memchr::memmem::find(body, br#""overloaded""#).is_some();
+                self.gateway_failed = !overloaded;
+                self.retry_the_rest(Failure::Refused { overloaded });
             }
             // A proxy reports a broken connection or a timeout with these.
             StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => bail!(response),

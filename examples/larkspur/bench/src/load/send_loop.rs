@@ -24,6 +24,8 @@ pub(crate) const CLOCK_TOLERANCE: Micros = 2_000_000;
 const TALLY_EVERY: Micros = 50_000;
 /// The wait before the second attempt, the third and so on. The last one repeats.
 const BACKOFFS: [Micros; 6] = [20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000];
+/// After `overloaded`, a call of the load waits at least this one of them, much as the clients do.
+const BACKOFF_IN_OVERLOAD: usize = 3;
 /// Limits are on weight: a call weighs 1, plus about 1 for each KiB that it carries.
 const BATCH_WEIGHT: usize = 2_000;
 /// With more HTTP requests than this in flight, batches get rarer and larger, so that a stalled
@@ -70,9 +72,15 @@ pub(super) struct Open {
     attempts: Attempts,
 }
 
+impl Open {
+    pub(super) fn is_retry(&self) -> bool {
+        self.attempts.refused > 0 || self.attempts.lost > 0
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Failure {
-    Refused,
+    Refused { overloaded: bool },
     Lost,
 }
 
@@ -168,7 +176,7 @@ impl SendLoop {
     }
 
     fn dispatch(self: &Rc<Self>, mut ready: impl Iterator<Item = Open>) {
-        let (mut batch, mut weight) = (Vec::new(), 0);
+        let (mut batch, mut weight) = (Vec::<Open>::new(), 0);
         let send = |batch: Vec<Open>| {
             self.likely_batch.set(batch.len() + batch.len() / 8);
             spawn_local(Exchange::new(self.clone(), batch).run(true));
@@ -177,6 +185,11 @@ impl SendLoop {
             && let Some(open) = ready.next()
         {
             if self.pace.transport == Transport::Batch && !open.task.alone {
+                // A header marks a whole batch as retries.
+                if batch.last().is_some_and(|last| last.is_retry() != open.is_retry()) {
+                    send(std::mem::take(&mut batch));
+                    weight = 0;
+                }
                 if batch.is_empty() {
                     batch.reserve(self.likely_batch.get());
                 }
@@ -235,10 +248,15 @@ impl SendLoop {
     pub(super) fn retry(&self, mut open: Open, failure: Failure, now: Micros) {
         let queue = &mut *self.queue.borrow_mut();
         let Attempts { refused, lost } = &mut open.attempts;
-        let backoff = (usize::from(*refused) + usize::from(*lost)).min(BACKOFFS.len() - 1);
-        let attempts = if failure == Failure::Refused { refused } else { lost };
+        let mut backoff = (usize::from(*refused) + usize::from(*lost)).min(BACKOFFS.len() - 1);
+        let attempts = if failure == Failure::Lost { lost } else { refused };
         *attempts = attempts.saturating_add(1);
-        if failure == Failure::Refused && open.task.purpose == Purpose::Load {
+        if let Failure::Refused { overloaded } = failure
+            && open.task.purpose == Purpose::Load
+        {
+            if overloaded {
+                backoff = backoff.max(BACKOFF_IN_OVERLOAD);
+            }
             queue.counts.refused += u64::from(*attempts == 1);
             if self.sender.options.defer_refused {
                 open.task.purpose = Purpose::Deferred;

@@ -54,6 +54,8 @@ pub(crate) struct Cluster {
     pub refuse_batches: Option<(&'static str, usize)>,
     /// The IDs in those batches.
     pub refused_whole: BTreeSet<String>,
+    /// The IDs in batches that were marked as retries.
+    pub retried: BTreeSet<String>,
     attempts: u64,
     /// Every function that committed and every code that was given.
     pub seen: BTreeSet<String>,
@@ -108,13 +110,20 @@ impl StandIn {
     }
 }
 
-async fn batch(State(cluster): State<Shared>, lines: String) -> (StatusCode, String) {
+async fn batch(
+    State(cluster): State<Shared>,
+    headers: HeaderMap,
+    lines: String,
+) -> (StatusCode, String) {
     let mut cluster = cluster.lock();
+    let id = |line| text(&serde_json::from_str::<Value>(line).unwrap()["id"]).to_owned();
+    if headers.contains_key("epochwright-retry") {
+        cluster.retried.extend(lines.lines().map(id));
+    }
     if let Some((code, left @ 1..)) = cluster.refuse_batches
         && lines.contains("purchase")
     {
         cluster.refuse_batches = Some((code, left - 1));
-        let id = |line| text(&serde_json::from_str::<Value>(line).unwrap()["id"]).to_owned();
         cluster.refused_whole.extend(lines.lines().map(id));
         return with_status(&refusal(&Value::Null, "retry", code));
     }
