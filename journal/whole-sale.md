@@ -249,3 +249,13 @@ We killed one machine's workers 20 ms apart, in runs of 40 s:
 | after, on a build with some other later changes | 7, 6 | 137, 166 | 0, 0 |
 
 The rule does not check that both losses are on the same machine. So real crashes can be excused too, but only four times without a calm. Nothing changes where all workers share a machine.
+
+## With teams, and profiles in use
+
+### Its questions
+
+No whole sale has run since teams, held replies, rows on disk and copies from peers came. One machine has neither the disk, nor zones, nor the hosts' noise.
+
+1. Do 300 GB load, and do twenty minutes with five faults pass, with nobody's help?
+2. What is each minute's p99, and what do reads and rewrites of profiles cost the purchases?
+3. How does the same build compare with b852ea0f, in turns on 25 other machines?
