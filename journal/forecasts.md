@@ -27,7 +27,7 @@ A forecast is only one more kind of predicted row, so the rules of validation di
 
     cargo run --release -p engine-bench -- time numbers,best-seats,search --workers 6 --epochs 60
 
-An epoch has 600 calls. The runs and epochs are counts for each call. The instructions and the times are from a build without link-time optimization, on a busy machine.
+An epoch has 600 calls. The searches need `--epochs 400`. The runs and epochs are counts for each call. The instructions and the times are from a build without link-time optimization, on a busy machine.
 
 | workload | serial lane: runs, epochs | a second run | **probes** |
 |---|--:|--:|--:|
@@ -36,7 +36,8 @@ An epoch has 600 calls. The runs and epochs are counts for each call. The instru
 | `two-numbers`, from two hot entities | 5.8, 3.5 | 2.0, 2.0 | 2.0, 2.0 |
 | `numbers-both-ways`, a quarter with the pool as root | 4.9, 3.1 | 12.2, 6.7 | 2.6, 2.2 |
 | `best-seats` | 6.0, 3.5 | 3.0, 3.0 | 2.0, 2.0 |
-| `search`, 60 calls an epoch and 252 seats a section | 5.7, 3.3 | 2.3, 2.3 | |
+| `search`, 60 calls an epoch and 252 seats a section | 5.7, 3.3 | 2.3, 2.3 | 2.1, 2.1 |
+| `search-with-returns`, where one call in 100 gives a seat back | 5.6, 3.3 | 5.2, 3.7 | 2.6, 2.6 |
 | `numbers-at-pool`, for comparison | 2.0, 2.0 | the same | the same |
 
 The busiest worker of `numbers` had 3.1 times the mean worker's time in the serial lane, 3.8 times with the pool as root, and 1.4 times with forecasts. Probes add a fourth step to an epoch that has no other failures.
@@ -61,6 +62,7 @@ So the numbers meet their target, which was 60,000 with the purchases' p50 at mo
 We infer that the search runs short of CPU time in its last seconds, when each call walks 100 sections twice. A run that ended at 80 sections had a p99 of 59 ms.
 
 Two later changes aim at those misses, and are not in the table. A pop from the front of a sorted map no longer compares keys on its way down. And the choice of a Python call's route, which was about a fifth of the search's profile, is now native.
+With both, one run of the search on a busy machine, without link-time optimization, answered every call with a p50 of 12 ms and a p99 of 60. The critical path of `best-seats` is still twice that of `numbers`.
 
 ## Testing
 
@@ -76,7 +78,7 @@ The oracle finds all four planted bugs, and the simulator three. It misses the e
 ## What stands in the way
 
 - **A sorted map costs its owner twice.** It pops each entry for the forecast, and again to validate it, and each pop copies a path of the tree. In `best-seats` that raises the critical path from 7.3 to 12.4 µs a call. A pass that changed rows in place would have to give up the versions on which later passes rely.
-- **Forecasts serve one section in each epoch.** The calls that find it full ask for the next. With 48 seats a section and 60 calls an epoch, 89% of `search` falls back to the serial lane, and the slowest call takes 12 epochs where it took 6. The owner would need each call's whole path, and the rows along it.
-- **One transaction that does something else fails all after it.** A seat that comes back to an earlier section does that. With one return in 100 calls, half of `search-with-returns` falls back.
+- **Forecasts serve one section in each epoch.** The calls that find it full ask for the next. With 48 seats a section and 60 calls an epoch, 93% of `search` falls back to the serial lane, and the slowest call takes 12 epochs where it took 6. The owner would need each call's whole path, and the rows along it.
+- **One transaction that does something else fails all after it.** A seat that comes back to an earlier section does that. With one return in 100 calls the slowest call takes eight epochs, and none falls back. We did not try more.
 - **A search is still quadratic.** Each call walks all the full sections twice.
 - **[A linked list](bugs/B2.md) gains nothing,** since its hot function needs another entity's result.
