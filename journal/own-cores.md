@@ -62,6 +62,15 @@ A call waits about 0.9 ms longer in its gateway, and gains about 3.5: one and a 
 On one quiet machine with 12 workers, the wait for the cut fell by 18 to 22% and the epoch by 3 to 4%, which is about what the pause costs there.
 [An earlier try](messages.md#the-results) had measured −1 and −8% of the p50, within its error, and was dropped.
 
+Such a machine, with three replicas, then ran commits ae3ac861 and cd0cab2c in three turns of a few seconds. The first already paces the log's sends to readers, which saves some of the same messages. We did not compare them on virtual machines.
+
+| p50 / p99, ms | before | after |
+|---|--:|--:|
+| 250,000 calls a second | 14.1 / 85, 13.1 / 32, 13.3 / 30 | 14.1 / 24, 14.0 / 23, 14.4 / 28 |
+| 20,000 | 7.9 / 13, 8.1 / 14, 7.9 / 12 | 8.8 / 14, 8.7 / 15, 8.6 / 14 |
+
+**So on one machine the typical call is 0.7 ms slower,** and the p99 is better only under the full load. Its target of 15 ms is missed. All processes together used 4% less CPU time.
+
 ### Own cores
 
 The engine keeps to its share of the CPUs only while it sleeps in a step. Staying there all the time did no better over both runs, and would confine the threads and helpers that it starts.
