@@ -45,6 +45,10 @@ Two changes followed, which we did not measure apart:
 - **A machine that is in the steps sends or gets 1 MB in the time of one epoch,** shared among its workers. So longer epochs slow the copies. Machines that stand by still copy at the full rate.
 - **A replica that expects a copy subscribes only to new outputs.** It asks for the old ones if it has to turn to the store.
 
+## What is tested
+
+The simulator's `--copies` found ten of eleven planted bugs within 150 seeds. It did not find the one that forgets unsaved large values in three minutes, and the engine's test of images does.
+
 ## What went wrong
 
 - **A load had also shown that the store was whole.** A move could now end the view in which workers were saving again what the store had lost. So no move is ready while a member reports such a loss.

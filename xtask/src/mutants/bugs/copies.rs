@@ -8,6 +8,16 @@ pub(super) const AREA: Area = Area {
     mutants: MUTANTS,
 };
 
+/// The simulator seldom promotes a copy before the checkpoint that follows it.
+pub(super) const IMAGES: Area = Area {
+    name: "images",
+    finder: Finder::Tests("--package epochwright-engine --lib --test serializable"),
+    mutants: &[Mutant {
+        bug: "a copy does not know which large values the store lacks",
+        edits: &[(IMAGE, "partition.list_changed_values();", "")],
+    }],
+};
+
 const IMAGE: &str = "engine/src/state/partition/image.rs";
 const COPIES: &str = "cluster/src/worker/replicas/copies.rs";
 const LENDING: &str = "cluster/src/worker/replicas/lending.rs";
@@ -25,10 +35,6 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a copy does not know which rows the store lacks",
         edits: &[(IMAGE, "stretch: stretch.clone(),", "stretch: if savepoints.is_empty() { Stretch::default() } else { stretch.clone() },")],
-    },
-    Mutant {
-        bug: "a copy does not know which large values the store lacks",
-        edits: &[(IMAGE, "partition.list_changed_values();", "")],
     },
     Mutant {
         bug: "a copy takes its unsaved replies for stored",

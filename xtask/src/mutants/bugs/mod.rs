@@ -54,6 +54,7 @@ pub(super) const AREAS: &[Area] = &[
     disks::SLOW_AREA,
     standbys::AREA,
     copies::AREA,
+    copies::IMAGES,
     owners::AREA,
     owners::SEARCHES,
     save_ahead::AREA,
