@@ -12,3 +12,6 @@ Each of these was merged without its changes. `git log --first-parent COMMIT` sh
 | b1b40853 | The crude handovers that [tested the premise](quiet-owners.md). | Replaced. |
 | fb34fbe1 | A switch for each change [on the way in and out](way-in-and-out.md). | For measuring. |
 | 3abfe7ae | One way for a gateway to space and repeat appends. | [It fails two tests](one-log.md#the-gateways-two-ways-to-append-tried-and-not-removed). |
+| 11a5ebf5 | [Forecasts](forecasts.md) for which a second run finds out whether a call aborts. | Replaced. |
+| fee5e37a, bb69ca98 | Switches for [the way of a cut's parts](outputs-to-followers.md). | For measuring. |
+| f18a4caf, 63bdf790, 4a67bdff | Switches for [the changes to the steps](own-cores.md), and a hand-out in one hop. | For measuring. |
