@@ -552,3 +552,60 @@ The questions for the same 26 machines. Loopback has neither their noise nor the
 2. What binds at 1,000,000 calls a second now?
 3. How long do commits pause for a silent owner, and for a silent zone?
 4. What does each of the next changes gain by itself, in turns with the commit before them?
+
+They took four clusters and 125 core-hours. The builds lack link-time optimization, and every check passed. Each run had 250,000 calls a second for 30 s, unless the row says otherwise.
+The limit was measured on all twelve machines of workers, and then on the last owners alone. Noisy standbys raise the first.
+
+| cluster | build | p50 / p99, ms | p99 of its median 100 ms | the limit's lowest p99: all | owners | handovers |
+|--:|---|--:|--:|--:|--:|--:|
+| 1 | ce73e74d | 44 / **121** | 61 | 28 | 13 | 1 |
+| 1 | ce73e74d | 49 / **130** | 67 | 20 | 11 | 1 |
+| 1 | ce73e74d | 38 / **142** | 52 | 21 | 11 | 2 |
+| 2 | ce73e74d | 40 / **71** | 54 | 116 | 71 | 0 |
+| 2 | a quicker choice of owners | 51 / **123** | 65 | 15 | 12 | 2 |
+| 2 | the same | 46 / **100** | 60 | 130 | 54 | 1 |
+| 2 | [outputs to the followers](outputs-to-followers.md), which widened to ten machines at 19 s | 67 / **271** | 90 | 87 | 57 | 10 |
+| 2 | the same, on four | 49 / **151** | 65 | 97 | 82 | 2 |
+| 2 | switches in [the steps](steps.md), for 60 s | 49 / **218** | 66 | 24 | 12 | 6 |
+| 2 | the same | 46 / **100** | 62 | 133 | 154 | 0 |
+| 3 | more such switches, for 60 s, on ten or eleven machines | 51 / **155** | 69 | 17 | 9 | 5 |
+| 3 | switches in the cut's way, for 60 s | 36 / **64** | 50 | 15 | 14 | 0 |
+| 3 | the choice of owners as it landed | 36 / **72** | 51 | 44 | 29 | 0 |
+
+Two more runs of switches had only four machines of workers to choose from, and took 91 / 250 and 53 / 132 ms.
+**Whole runs differ by more than any of these changes gains,** so the entries of the changes take their figures from switches within a run. The second cluster had older processors, and something in it stalled for over 100 ms again and again.
+
+### What made the slowest 1%
+
+1. **An owner that loses two cores or more.** This gave the highest p50 of each of the first three runs. Epochs took 50 to 84 ms for 0.3 to 0.5 s before the handover, whose own pause was 18 and 78 ms in the two that we could measure.
+2. **Checkpoints.** They come every 3.2 s. In eight runs of the first two clusters, epochs were longer for about 0.6 s from each, by 15 to 65% in the worst 0.2 s. Two episodes with epochs of 58 ms had no other cause that we could see.
+   Most of the extra time came before the first step's frames left. In the third cluster's two runs without a handover, the effect was at most 2 to 3 ms. We did not find out whether the encoding or the upload does it.
+3. **A load's first half second.** The owners were chosen while idle, and the first checkpoint begins then too.
+4. **A few calls wait for 0.9 s in any backlog,** between their append and their epoch. We infer from the figure that late records give way to newer ones, which is meant for overload.
+
+### Faults
+
+| | ce73e74d: pause, ms | p99 of the run | with the new choice of owners: pause | longest time without a commit | p99 of the run |
+|---|--:|--:|--:|--:|--:|
+| An owner's machine goes silent for 11 or 12 s. | 302 | 672 | 86 | 212 | 273 |
+| A zone with three of the four owners does, for 11 or 15 s. | 287 | 415 | 107 | 173 | 259 |
+
+At ce73e74d each took four views, and made all other workers owners for a moment. Now each takes one handover, and one eviction 6 s later. Neither zone had the log's leader.
+In ce73e74d's run with the zone, a few calls took up to 48 s while the store was degraded. We infer that they waited for a check of their IDs.
+
+The logs also showed a bug. A worker that had been the first owner went on cleaning the store after a handover, by an old checkpoint, every 5 s. That is fixed.
+
+### Higher rates
+
+| calls a second, for 12 s | build | p50 / p99, ms | refused at first | what the log's leaders sent, MB/s |
+|--:|---|--:|--:|--:|
+| 1,000,000 | ce73e74d | 3,219 / 14,918 | 9.6M | 127 |
+| 600,000 | ce73e74d, in the second cluster | 653 / 4,915 | 3.0M | 123 |
+| 600,000 | outputs to the followers | 297 / 1,825 | 85,000 | 49 |
+
+At 1,000,000 a second the log no longer bound. The owners widened after 0.6 s, changed eight more times, and took 134 to 235 ms for an epoch at first. One machine had 1.5 times the mean work.
+The benchmark then sent each refused call again after 20 ms, until its machine sent 622 MB a second, and only 560,000 calls a second were answered. It now waits for 250 ms, as our clients do.
+
+### What we got wrong
+
+- **The table of views showed a pause of -175 ms.** If a handover replaces all four machines, no frame ties the two sets of clocks together, and the tool takes it that their traces began at once. It had started them one after another.
