@@ -594,3 +594,61 @@ Our test Kafka has a [watchdog](lookouts.md) that stops a failing node early. Yo
 
 No call was refused in the first three rows. For a slow disk the target is a normal p99 within 3 s, and it is missed. With the watchdog, calls took up to 6 s, and 650,000 to 820,000 got `retry` each time.
 Those three trials include [one later fix](shared-reads.md#found-on-the-way) to the watchdog. Without it, calls took 9 s and 1.9 million got `retry`.
+
+## Many machines, at commits c8049fcc and 5f24c6cf
+
+The figures are those of c8049fcc unless another commit is named.
+
+### The sale, beside the limit
+
+Each run is 30 s at 250,000 calls a second on 96 workers, with only the 9.8M entities that it touches and no profiles. The builds took turns on the same VMs, each time with an empty cluster.
+[The limit](../docs/benchmarks/where-the-time-goes.md#the-limit) is the lowest that was measured around each run. The target for the p99 is 50 ms, or twice the limit where that is more.
+
+| p50 / p99, ms | b852ea0f | its limit | 5f24c6cf | its limit | its handovers |
+|---|--:|--:|--:|--:|--:|
+| first turn | 169 / **540** | 5.3 / 27 | 41 / **287** | 6.3 / 24 | 1 |
+| second | 243 / **687** | 6.9 / 32 | 50 / **402** | 7.1 / 33 | 2 |
+| third | 237 / **1,629** | 11 / 39 | 53 / **148** | 9.6 / 39 | 0 |
+
+The median run is 4.7 times quicker than b852ea0f's at p50, and 2.4 times at p99. **It misses the target:** its p99 is 4 to 12 times its limit.
+In all three, 32 workers on four machines were the owners. In two, most of the slowest calls came in the first two seconds, before a noisy owner had been replaced.
+
+Commit 5f24c6cf also ran once in each of these cases. Machines were cut off for 15 s, in runs of 60 s.
+
+| | p50 / p99, ms | its limit | |
+|---|--:|--:|---|
+| A fourth run, in which the owners widened to nine machines at once | 58 / **210** | 6.2 / 29 | |
+| All 96 workers are owners, since the coordinators were stopped | 132 / **1,161** | 8.6 / 40 | |
+| One of nine owners' machines is cut off | 63 / **315** | 6.3 / 43 | Commits paused for **454 ms**. |
+| A zone is cut off, with the log's leader and two of four owners | 54 / **1,907** | 6.0 / 58 | Commits paused **three times, for 0.9 to 1.3 s** each. |
+| 1,000,000 calls a second for 12 s, from two machines | 466 / **4,604** | 14 / 68 | It answered 810,000 a second, and **refused 3.9M of 12M at first**. |
+
+Every run passed its check. [The journal](where-the-time-goes.md#with-three-steps-and-a-leader-that-moves) shows where the time went.
+
+### Against cd38d0cb
+
+Each figure is one minute at 250,000 calls a second, without profiles. The builds took turns on the same VMs, each time with an empty cluster. Times are in ms.
+
+| | p50 | p99 (target 50) |
+|---|---|---|
+| cd38d0cb on Kafka | 82, 70, 66 | **196, 197, 346** |
+| c8049fcc | 65, 80, 81 | **121, 275, 178** |
+| c8049fcc, with one worker on each VM | 50, 49, 40 | **129, 134, 107** |
+
+**The goal of a third of cd38d0cb's p99 is missed:** the two builds are within the noise of each other. A call waits for a chain of network crossings, while the workers' machines use a third of their cores.
+Twelve workers instead of 96 cut the p50 by over a third.
+
+In the next runs, a machine of workers loses power for 10 s.
+
+| | p99 (target 100) | pause (target 250) | refused calls |
+|---|---|---|---|
+| cd38d0cb on Kafka | **250, 612, 299** | 213, **870, 602** | 0, 0, 0 |
+| c8049fcc | **221, 213, 11,469** | **487, 564, 1,133** | 0, 0, **2.7M** |
+
+The third run met [a bug](whole-sale.md#a-machine-that-dies-in-parts) that commit a433ae37 fixes. With the fix, two runs of 40 s in which a machine's workers died in that way had a p99 of **137 and 166 ms**, and refused nothing.
+
+### The peak, and growing
+
+**Offered 1,000,000 calls a second** for 10 s, the cluster answered 975,000 a second. The p50 was 242 ms and the p99 **436**, where the target is 100. 84,000 calls got `retry` first. That is one run.
+
+**Growing from 64 workers to 96** at 250,000 calls a second took 7 s on a fresh store, and that minute had a p99 of **252 ms**. In another run, the new workers' reads overloaded the six machines of Ceph, and **they had not joined after 70 s**. That minute had a p99 of **256 ms**, and one refused call.

@@ -372,7 +372,7 @@ The questions for the same 25 machines, and a second one for the load:
 2. What are they with all 96 workers as owners, and at 1,000,000 calls a second?
 3. How long do commits pause when an owner's machine goes silent, and when a zone does?
 
-They took 59 core-hours. Commit 5f24c6cf and b852ea0f were release builds, with the small state above, and the new one ran first in each turn. [The benchmarks](../docs/benchmarks/many-machines.md#the-sale-beside-the-limit) have every run.
+They took 59 core-hours. Commit 5f24c6cf and b852ea0f were release builds, with the small state above, and the new one ran first in each turn. [The earlier figures](earlier-figures-at-scale.md#the-sale-beside-the-limit) have every run.
 
 | p50 / p99, ms | b852ea0f | 5f24c6cf | its lowest limit | p99 of its median 50 ms | cores stolen from the load's machine |
 |---|--:|--:|--:|--:|--:|
@@ -609,3 +609,159 @@ The benchmark then sent each refused call again after 20 ms, until its machine s
 ### What we got wrong
 
 - **The table of views showed a pause of -175 ms.** If a handover replaces all four machines, no frame ties the two sets of clocks together, and the tool takes it that their traces began at once. It had started them one after another.
+
+## With quick handovers, and outputs sent to the followers
+
+Release builds of 2660dcc3 and b852ea0f took turns on a fifth set of machines, the old one first. [The benchmarks](../docs/benchmarks/many-machines.md#the-sale-beside-the-limit) have the figures of both. Every check passed, and no call was refused.
+The limit was measured for 3 s each time. The whole sale was loading on other VMs meanwhile, which may have shared their hosts. We copied programs to the machines during b852ea0f's first run, so that run may be too slow.
+
+| | p50 / p99, ms | its lowest limit | times that | p99 of its median 100 ms | its slowest moment |
+|---|--:|--:|--:|--:|---|
+| first turn | 34 / **69** | 6.1 / 23 | 3.0 | 49 | None stood out. In the slowest eight, an owner lost 0.9 to 1.9 cores. |
+| second | 30 / **94** | 5.3 / 33 | 2.9 | 43 | An owner lost 2.4 cores. For 0.5 s around its handover, the p99 was up to 287 ms. |
+| third | 35 / **95** | 5.6 / 43 | 2.2 | 49 | The set-up had left nine machines as owners, for the first 0.5 s. The load's machine lost 3.2 cores then. |
+
+**A typical moment now meets the target, and a whole run does not.** The limit's own p99 is loose, since it includes noisy gateways and replicas that the product avoids. The p50 is still 5.6 to 6.3 times the limit's.
+
+### What stands in the way
+
+1. **One bad owner in 30 s is more than 1% of the calls.** In the second run it cost half a second, although the handover paused for only 15 ms. The noise must first be seen, and then its backlog is run in epochs of 75 to 90 ms.
+   To stay under 1%, all of that would have to end within 0.3 s. More machines would clear a backlog sooner, but make every other epoch slower.
+2. **The typical call takes 27 ms, which leaves little room for any noise.** It spends 8 ms reaching an epoch, 9 in it and 9 waiting for its cut and its reply. That is three steps, a replicated append and half an epoch's wait, where the limit has one append.
+   The engines computed for 17% of their time, and waited for the wire for 41%.
+3. **Checkpoints lengthen epochs,** as above.
+
+**At 1,000,000 calls a second** it answered 775,000. The owners stayed four for 1.5 s, and then changed six times among seven to nine machines. The median epoch of their longer views took 50 to 99 ms, and the typical call waited 97 ms for its cut.
+No machine used over half of its cores, except the gateways with up to 2.9 of four. The log's leader sent only 68 MB a second, and each owner's machine up to 109. We did not find out what the cuts waited for.
+
+The tables are those of the second turn.
+
+#### Single calls
+
+From a call's arrival in its gateway. The last two columns add up. At the client, the mean was 34 ms.
+
+| stage, ms | median | mean | slowest 1% |
+|---|--:|--:|--:|
+| gateway | 0.1 | 0.3 | 0.4 |
+| append_wait | 1.6 | 1.5 | 1.6 |
+| input_append | 1.9 | 2.2 | 3.3 |
+| input_read | 0.0 | 0.2 | 10.6 |
+| epoch_wait | 4.8 | 5.8 | 29 |
+| deferred | 0.0 | 0.0 | 0.7 |
+| step_1 | 4.8 | 5.9 | 42 |
+| step_2 | 1.8 | 2.2 | 10.1 |
+| step_3 | 1.8 | 2.2 | 8.5 |
+| step_4 | 0.0 | 0.0 | 3.8 |
+| apply | 0.3 | 0.4 | 2.0 |
+| cut_append | 7.9 | 8.7 | 32 |
+| reply | 0.8 | 1.0 | 5.9 |
+| total | 27 | 30 | 150 |
+
+#### Phases of an epoch
+
+When half, 90% and the last of the machines had finished, since the first worker began the epoch. The first four figures are medians over 3223 epochs, and the others are means over the longest 1%. The mean epoch had 32 workers on 4.0 machines.
+
+| phase, ms | half | 90% | last | tail | longest 1%: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| begun | 0.6 | 0.8 | 1.4 | 0.5 | 1.5 | 2.1 | 5.9 |
+| step 1 sent | 1.6 | 2.0 | 3.3 | 1.1 | 4.0 | 5.4 | 17.2 |
+| step 1 delivered | 4.6 | 4.8 | 5.2 | 0.2 | 21 | 21 | 23 |
+| step 2 sent | 5.0 | 5.2 | 5.7 | 0.3 | 22 | 22 | 25 |
+| step 2 delivered | 6.5 | 6.7 | 7.1 | 0.2 | 27 | 27 | 29 |
+| step 3 sent | 6.7 | 6.9 | 7.5 | 0.3 | 27 | 28 | 31 |
+| step 3 delivered | 8.5 | 8.7 | 9.1 | 0.2 | 33 | 33 | 35 |
+| applied | 9.1 | 9.4 | 10.0 | 0.4 | 35 | 35 | 39 |
+| cut queued for the log | 9.3 | 9.6 | 10.3 | 0.5 | 35 | 35 | 39 |
+| cut read | 17.6 | 17.8 | 18.7 | 0.6 | 49 | 49 | 53 |
+
+#### What the owners' engine threads did
+
+Until 90% had sent each step or applied the epoch, and from then until the last had. Those tails were 37% of the time.
+
+| share of their time | up to 90% | in the tails |
+|---|--:|--:|
+| computing | 16.7% | 8.6% |
+| receiving frames, input and feeds | 3.6% | 2.6% |
+| sending frames and replies | 2.9% | 1.4% |
+| blocked: disk, page fault or lock | 0.1% | 0.1% |
+| runnable, but without a core | 3.3% | 3.5% |
+| waiting for its own machine to send | 15.9% | 19.8% |
+| waiting for another machine to send | 9.4% | 63% |
+| waiting for frames on the wire, and for their reader to wake | 41% | 0.7% |
+| waiting for its hub to hand them out, and to wake | 6.8% | 0.6% |
+| waiting for the next epoch | 0.1% | 0.0% |
+
+#### Why the last ones were last
+
+How far the last to send in a step was behind the mean, and what it had more of.
+
+| ms | mean step | worst 1% |
+|---|--:|--:|
+| it read the step before's frames later | 0.1 | 0.0 |
+| its busiest thread ran for longer | 0.3 | 2.4 |
+| a thread of its was blocked or had no core | 0.4 | 4.9 |
+| its threads slept for longer, or woke later | 0.1 | 0.9 |
+| **behind by** | 0.9 | 8.2 |
+
+#### Who was last
+
+Its work is the transactions and visits that it ran, against the mean owner's. Cores are stolen by its host, here while it was an owner.
+
+| name | owner in | last in | by, ms | its work | cores stolen |
+|---|--:|--:|--:|--:|--:|
+| worker-3 | 73% | 45% | 1.4 | 1.03 | 0.1 |
+| worker-6 | 100% | 20% | 0.6 | 1.00 | 0.1 |
+| worker-2 | 100% | 16.3% | 0.6 | 1.03 | 0.1 |
+| worker-10 | 100% | 13.9% | 0.6 | 0.94 | 0.1 |
+| worker-5 | 27% | 4.9% | 0.6 | 1.03 | 0.2 |
+| worker-0 | 0.0% | 0.0% |  |  |  |
+| worker-9 | 0.0% | 0.0% |  |  |  |
+| worker-1 | 0.0% | 0.0% |  |  |  |
+| worker-4 | 0.0% | 0.0% |  |  |  |
+| worker-7 | 0.0% | 0.0% |  |  |  |
+| worker-8 | 0.0% | 0.0% |  |  |  |
+| worker-11 | 0.0% | 0.0% |  |  |  |
+
+#### Views
+
+A pause lasts from the last epoch of one view to the first new epoch of the next.
+
+| view | from second | workers | machines | epochs | pause, ms | first epoch | median | longest | most cores stolen from an owner |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 0.0 | 32 | 4 | 871 |  | 11.9 | 7.2 | 69 | 0.3 |
+| 7 | 6.0 | 32 | 4 | 2352 | 14.6 | 75 | 10.9 | 90 | 0.1 |
+
+#### The slowest moments
+
+The stretches whose p99 was furthest above the whole run's, and what happened while their calls were under way.
+
+| second | new views | p50, ms | p99 | longest epoch | longest wait for a cut | cores stolen: worst owner | log | gateways | load |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 5.8 to 6.3 | 7 | 197 | 287 | 90 | 34 | 2.4 | 0.2, 0.5, 0.2 | 0.0, 0.7, 0.0 | 0.0 |
+| 6.4 to 6.6 |  | 75 | 97 | 46 | 19.6 | 0.4 | 0.2, 0.6, 0.2 | 0.1, 0.9, 0.0 | 0.0 |
+
+#### Machines
+
+Means over the load, for all of a machine's processes.
+
+| name | role | cores busy | cores stolen | disk busy | MB/s sent | TCP packets a second | resent |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| gateway-0 | gateway | 1.9 | 0.0 | 0.0% | 24 | 61566 | 1.1 |
+| gateway-1 | gateway | 1.2 | 1.0 | 0.0% | 8.5 | 35298 | 2.0 |
+| gateway-2 | gateway | 1.3 | 0.0 | 0.0% | 25 | 63637 | 1.2 |
+| load | load | 1.3 | 0.0 | 0.0% | 31 | 59748 | 0.0 |
+| log-0 | log | 0.9 | 0.2 | 22% | 0.3 | 13444 | 0.4 |
+| log-1 | log | 0.8 | 0.3 | 21% | 0.3 | 13254 | 0.6 |
+| log-2 | log | 1.5 | 0.3 | 26% | 29 | 84241 | 2.4 |
+| worker-0 | worker | 1.2 | 0.3 | 0.0% | 5.1 | 22643 | 1.1 |
+| worker-3 | worker | 3.7 | 0.2 | 0.0% | 37 | 62880 | 1.2 |
+| worker-6 | worker | 2.6 | 0.1 | 0.0% | 45 | 74683 | 1.2 |
+| worker-9 | worker | 1.5 | 1.1 | 0.0% | 4.8 | 22266 | 1.3 |
+| worker-1 | worker | 1.7 | 2.5 | 0.0% | 5.0 | 22369 | 5.4 |
+| worker-4 | worker | 1.5 | 0.6 | 0.0% | 5.3 | 22911 | 0.9 |
+| worker-7 | worker | 1.4 | 0.2 | 0.0% | 5.3 | 22840 | 0.5 |
+| worker-10 | worker | 2.5 | 0.1 | 0.0% | 42 | 72718 | 1.1 |
+| worker-2 | worker | 2.8 | 0.1 | 0.0% | 46 | 77539 | 0.6 |
+| worker-5 | worker | 1.5 | 0.7 | 0.0% | 13.7 | 34842 | 2.4 |
+| worker-8 | worker | 1.5 | 1.8 | 0.0% | 4.8 | 22227 | 5.4 |
+| worker-11 | worker | 1.3 | 0.2 | 0.0% | 4.9 | 22699 | 1.0 |
