@@ -18,6 +18,10 @@ Nothing remembers which timer caused the refusal, and a timer is never given up.
 
 **Test.** `only_a_call_that_writes_more_than_the_log_has_room_for_is_shed`. The script that showed the case had failed in three runs of three. In one run after the fix, no view ended in 45 s, and it is gone. We did not measure the other calls meanwhile.
 
-**Cost.** Writes count as they are before compression, so one that would just have fitted is shed too. A timer that is shed runs again in vain, within the timers' share of the time.
+**Cost.** Writes count as they are before compression, so one that would just have fitted is shed too.
+
+**Still open.** The timer is tried again in every epoch, whatever it costs, since its queue keeps beginning a new sweep (`timer_quota.rs`). [A later check](../log-and-old-data-check.md) added a steady client to the script.
+It made 84 calls in 5 s before the timer, and then 27 in 20 s. A run of the timer took up to 0.5 s, with a debug build of the Python package on a busy machine. The timer committed once the disk had grown.
+A queue whose timers were all shed should rest for some times as long as they took. That was not built, and no test shows this.
 
 **Limits.** Writes that fit singly but not together, or a disk that another program has filled within the last second, still end a view.

@@ -34,6 +34,6 @@ That review showed it on real processes, with a slow save of the summary. Nothin
 **Fix.** A replica that cannot write, and has kept an emptied segment for a second, opens its folder again, which purges. That is a crash as far as Raft knows. It can happen once for each segment.
 The first fix stays, since it frees the disk without ending any connection.
 
-**Test.** `a_replica_that_cannot_write_frees_an_emptied_segment_without_raft` takes the place of the expected failure. We did not see it fail without the fix, nor repeat the review's run on real processes.
+**Test.** `a_replica_that_cannot_write_frees_an_emptied_segment_without_raft` takes the place of the expected failure. [A later check](../log-and-old-data-check.md) saw it fail without the fix. Nobody has repeated the review's run on real processes.
 
 **Suspicion.** By reading, a cut whose append has timed out may still be stored, so each repeat takes its space again.

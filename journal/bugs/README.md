@@ -322,7 +322,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H110](H110.md) | `purge` never ended if its listing took 8 s | fixed |
 | [H111](H111.md) | A full disk kept the segments that it had already emptied | fixed |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
-| [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | fixed |
+| [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | partly fixed |
 | [H180](H180.md) | A folder that had crashed under b852ea0f did not open | fixed |
 
 ## Other broken promises
