@@ -74,6 +74,11 @@ pub enum Observation {
     Dropped {
         bytes: usize,
     },
+    /// An audit has missed objects that no clean-up can have deleted.
+    AuditFailed {
+        checkpoint: Epoch,
+        detail: String,
+    },
     /// A large value is missing or damaged in the store. That is real damage only if `view` is still
     /// the newest, because a newer view may have deleted the object correctly.
     ValueUnreadable {

@@ -228,6 +228,7 @@ scenarios! {
     trimming_across_views
     trimming_across_handovers
     trimming_behind_a_slow_audit
+    audits_across_handovers
     divergence
     accepted_divergence
     accepted_divergence_with_events

@@ -339,7 +339,9 @@ impl Metrics {
                 }
             }
             Observation::Dropped { bytes } => _ = m.values_dropped_bytes.inc_by(*bytes as u64),
-            Observation::ValueUnreadable { .. } => self.found_damage(),
+            Observation::AuditFailed { .. } | Observation::ValueUnreadable { .. } => {
+                self.found_damage()
+            }
         }
     }
 

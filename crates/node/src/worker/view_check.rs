@@ -46,7 +46,7 @@ impl ViewCheck {
     }
 
     /// Returns whether the worker has read, in time, all that the control log had.
-    async fn catch_up(&self) -> bool {
+    pub(super) async fn catch_up(&self) -> bool {
         let catching_up = async {
             let end = loop {
                 match self.log.bounds(Stream::Control).await {

@@ -300,6 +300,11 @@ impl Driver {
                 host.process.liveness.borrow_mut().set_owners(&view);
                 self.application.enter(view.number)
             }
+            Effect::Observe(Observation::AuditFailed { checkpoint, detail })
+                if detail != super::snapshots::FALSE_ALARM =>
+            {
+                world.fail(format!("checkpoint {checkpoint} fails its audit: {detail}"));
+            }
             Effect::Observe(Observation::Home(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }

@@ -27,6 +27,9 @@ const KINDS: [u8; 10] =
 /// As on a real node, a worker says that it waits for the first worker's part after this long.
 const FIRST_WORKER_WAIT: Duration = Duration::from_secs(1);
 
+/// The detail of a loss that the simulator has made up.
+pub(super) const FALSE_ALARM: &str = "bad luck";
+
 pub(super) enum Save {
     Checkpoint(Snapshot),
     Ahead(Vec<(PartitionId, Changes)>),
@@ -79,13 +82,24 @@ impl StoreTasks {
     pub(super) fn audit(&mut self, host: &Host, view: ViewNumber, checkpoint: Checkpoint) {
         let snapshots = self.snapshots.clone();
         self.audit.renew();
+        let began_in = host.process.condition.get().view;
         host.spawn(&self.audit, async move |host| {
             let loss = persist(&host, async || snapshots.find_loss(&checkpoint).await).await;
             let mut loss = loss.expect("damage is reported as a loss");
             let world = &host.world;
             let is_over = world.log.borrow().control.home().is_none_or(|it| it.number != view);
             if loss.is_some() && !is_over {
-                world.fail(format!("checkpoint {} fails its audit: {loss:?}", checkpoint.epoch));
+                if world.log.borrow().control.view().is_some_and(|it| it.number == began_in) {
+                    world
+                        .fail(format!("checkpoint {} fails its audit: {loss:?}", checkpoint.epoch));
+                }
+                // As on a real node, the worker first reads the log. The seed fails if it then believes the loss.
+                world.count("audits that another worker's clean-up overtook");
+                let end = world.end_of(Stream::Control);
+                while host.process.condition.get().read < Some(end) {
+                    world.scheduler.sleep(Duration::from_millis(1)).await;
+                }
+                return host.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss });
             }
             if is_over {
                 world.count("audits that outlasted their view");
@@ -102,7 +116,7 @@ impl StoreTasks {
                     })
                 });
                 let stops_recovery = world.audits_fail.get().unwrap_or_else(|| world.one_in(4));
-                let detail = "bad luck".into();
+                let detail = FALSE_ALARM.into();
                 loss = Some(Loss { detail, stops_recovery, stacks: stacks.collect() });
             }
             host.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss });

@@ -11,7 +11,7 @@
 //!   only once that worker can see worker 0's part. If it cannot, the cluster drains too. A new log
 //!   takes no input before its first checkpoint.
 //!
-//! All views here are home views, since a handover leaves the store as it is.
+//! All views here are home views, since a handover leaves the store as it is. But it may change who cleans the store.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, PartitionId};
 
 use super::kept::KeptForLoads;
-use crate::worker::{Context, Effect, Halt, TrimPoint, Wake};
+use crate::worker::{Context, Effect, Halt, Observation, TrimPoint, Wake};
 use crate::{ControlLog, ViewNumber};
 
 /// The logs wait for an audit for this many times the usual gap between trims.
@@ -76,6 +76,8 @@ pub(crate) struct StoreWatch {
     pub(crate) kept_for_loads: KeptForLoads,
     /// The last view in which this was worker 0. A handover's counts too.
     trims_in: ViewNumber,
+    /// Before that view, another worker 0 may have cleaned away all that is older than this checkpoint.
+    cleaned_by_others: Epoch,
     /// The view in which the running audit began.
     auditing: Option<ViewNumber>,
     /// The checkpoint of the last audit that stopped the cluster, and when to audit it again.
@@ -161,12 +163,10 @@ impl StoreWatch {
         let last_view = std::mem::replace(&mut self.trims_in, cx.history.view_number());
         let (now, newest) = (cx.now.elapsed, cx.history.base());
         cx.history.checkpoint()?;
-        let later = || cx.history.cuts(newest..=Epoch::MAX);
-        if last_view < self.trims_in
-            && later().any(|it| it.checkpoint.is_some() && it.view > last_view)
-        {
+        if last_view < self.trims_in && has_checkpoint_after(cx, last_view) {
             // Another worker 0 has announced a checkpoint since, and may have trimmed further.
             (self.next_trim, self.next_log_trim, self.kept_for_loads) = Default::default();
+            self.cleaned_by_others = newest;
         }
         let mut next = self.next_trim.take();
         let due = next.take_if(|(old, at)| {
@@ -234,8 +234,21 @@ impl StoreWatch {
         }
     }
 
-    pub(crate) fn audited(&mut self, cx: &Context, checkpoint: Epoch, loss: Option<Loss>) {
+    /// Whether another worker 0 may have rightly deleted objects of this checkpoint.
+    fn may_be_cleaned(&self, cx: &Context, checkpoint: Epoch) -> bool {
+        checkpoint < self.cleaned_by_others
+            || checkpoint < cx.history.base() && has_checkpoint_after(cx, self.trims_in)
+    }
+
+    pub(crate) fn audited(&mut self, cx: &mut Context, checkpoint: Epoch, loss: Option<Loss>) {
         let view = cx.history.home().number;
+        if let Some(Loss { detail, .. }) = &loss {
+            if self.may_be_cleaned(cx, checkpoint) {
+                return self.audited_late(view, checkpoint, false);
+            }
+            let detail = detail.clone();
+            cx.effects.push_back(Effect::Observe(Observation::AuditFailed { checkpoint, detail }));
+        }
         let was_failing = self.failed.take().is_some();
         self.auditing = None;
         let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
@@ -271,8 +284,8 @@ impl StoreWatch {
         !detail.is_empty() && last != self.reported
     }
 
-    /// An audit has outlasted its view. A loss does not count, since a later view may have cleaned
-    /// that checkpoint away. Nor does such an audit let a cluster that has stopped take calls again.
+    /// An audit has outlasted its view or its worker 0. A loss does not count, since the next may have
+    /// cleaned that checkpoint away. Nor does such an audit let a cluster that has stopped take calls again.
     pub(crate) fn audited_late(&mut self, view: ViewNumber, checkpoint: Epoch, is_whole: bool) {
         self.auditing.take_if(|began_in| *began_in == view);
         if is_whole && self.failed.is_none() {
@@ -343,6 +356,12 @@ impl StoreWatch {
     pub(crate) fn take_damaged(&mut self, view: ViewNumber) -> Vec<Stack> {
         take_all(&mut self.damaged, view, &mut self.saved_again)
     }
+}
+
+/// Whether a later view has announced the newest checkpoint.
+fn has_checkpoint_after(cx: &Context, view: ViewNumber) -> bool {
+    let mut later = cx.history.cuts(cx.history.base()..=Epoch::MAX);
+    later.any(|it| it.checkpoint.is_some() && it.view > view)
 }
 
 fn take_all(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_assembly::{Assembly, Part, Receipt};
-use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
+use epochwright_cluster::worker::{Effect, Event, Loss, Observation, Snapshot};
 use epochwright_cluster::{
     Checkpoint, ControlRecord, InputRecord, Intent, Loan, ScreenedBatch, Transfer,
 };
@@ -122,7 +122,13 @@ impl World {
                 self.tell(name, Event::Inspected(Ok(newest.unwrap_or(0))));
             }
             Effect::Audit { view, checkpoint } => {
-                self.tell(name, Event::Audited { view, checkpoint: checkpoint.epoch, loss: None });
+                let checkpoint = checkpoint.epoch;
+                let is_stored = self.store.keys().any(|&(_, epoch, _)| epoch == checkpoint);
+                let loss = (!is_stored).then(|| {
+                    self.say(name, format!("misses objects of checkpoint {checkpoint}"));
+                    Loss { detail: "it is gone".into(), stops_recovery: true, stacks: vec![] }
+                });
+                self.tell(name, Event::Audited { view, checkpoint, loss });
             }
             Effect::Save(snapshot) => self.save(name, snapshot),
             Effect::SaveAhead(_) => panic!("no scenario redoes that much"),
@@ -189,6 +195,9 @@ impl World {
             // A spoke's hub sends its replies, so those do not show when it has read a cut.
             Effect::Observe(Observation::Confirmed { .. }) if name == "a2" => {
                 self.say(name, "confirms an epoch");
+            }
+            Effect::Observe(Observation::AuditFailed { checkpoint, .. }) => {
+                self.say(name, format!("reports the loss of checkpoint {checkpoint}"));
             }
             Effect::Observe(Observation::Recovered(times)) => {
                 let (view, epochs) = (times.view, times.replayed_epochs);

@@ -156,13 +156,13 @@ impl Storage {
 
     pub(super) fn audit(&mut self, view: ViewNumber, checkpoint: Checkpoint) {
         let (snapshots, retry) = (self.snapshots.snapshots.through(Insistent), self.retry);
-        let (metrics, view_check) = (self.metrics.clone(), Arc::clone(&self.view_check));
+        let view_check = Arc::clone(&self.view_check);
         self.audit = Some(self.inbox.spawn(|inbox| async move {
             let loss = retry.until_available(|| snapshots.find_loss(&checkpoint)).await;
             let loss = loss.expect("damage is reported as a loss");
-            // If the view is over, the worker knows that by now, and ignores the loss.
-            if loss.is_some() && !view_check.is_over(view).await {
-                metrics.found_damage();
+            // The worker ignores the loss if the log says that another may have cleaned the store since.
+            if loss.is_some() {
+                view_check.catch_up().await;
             }
             inbox.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss }).await;
         }));
