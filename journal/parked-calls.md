@@ -82,8 +82,8 @@ A parked *visit* also costs its epoch a second pass, so epochs had 3.8 steps ins
 
 ## What is tested
 
-Of 1,200 seeds with disks that stall, which parked 14,700 calls, one failed. In seed 2449473895, at 5d08488a, an audit of an old checkpoint missed some objects. It seems to have outlasted a handover, after which the next worker 0 cleaned the store.
-We did not trace it further. Each of four planted bugs is found within twenty seeds.
+Of 1,200 seeds with disks that stall, which parked 14,700 calls, one failed. In seed 2449473895, at 5d08488a, an audit of an old checkpoint missed some objects. It had [outlasted a handover](bugs/B310.md), after which the next worker 0 cleaned the store.
+Each of four planted bugs is found within twenty seeds.
 
 ## What failed
 

@@ -152,6 +152,6 @@ With 600,000 rows and 2 MB of them in memory on each of three workers, we damage
 2. **Some reads still wait in the step:** those of timers and jobs, of deferred calls, of copies for other workers, and of rollbacks. `posix_fadvise` can also wait, if the disk's queue is full.
 3. Jobs, index builds and saving again read a whole partition for each batch of keys, from the disk and on the engine's thread.
 4. Timeouts for loads, and the coordinators' estimate of who has room, still assume that state fits in memory. Restarts and moves at 100M rows are unmeasured.
-5. No test fills a real file system, and the recorded checks have not run with a small cache. `EPOCHWRIGHT_ROW_MEMORY` sets its size in KiB, and `EPOCHWRIGHT_DISK_DELAY` slows each read.
+5. Only [a check by hand](rows-on-disk-check.md) fills a real file system, or runs the recorded checks with a small cache. `EPOCHWRIGHT_ROW_MEMORY` sets its size in KiB, and `EPOCHWRIGHT_DISK_DELAY` slows each read.
 6. A worker above 75% of its limit still drops its standbys.
 7. We have not compared it with PostgreSQL, nor profiled the bulk load.

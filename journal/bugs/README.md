@@ -381,6 +381,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B56](B56.md) | A purge that was paused failed, and called an object lost | fixed |
 | [B64](B64.md) | A lost index note still stops upgrades, backups and purges | partly fixed |
 | [B190](B190.md) | No user could watch at a gateway with credentials | fixed |
+| [B310](B310.md) | A former worker 0 reported a lost checkpoint | fixed |
+| [B311](B311.md) | A join that is placed by load leaves the others above their limit | open |
 
 ## Shortfalls that the documents admitted
 
