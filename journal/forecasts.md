@@ -69,6 +69,25 @@ With both, one run of the search on a busy machine, without link-time optimizati
 `RandomApplication::with_allocators` runs against the oracle and a replay on 500 seeds, and in the simulator with faults and handovers. One conflict is enough for a forecast there.
 The oracle finds all four planted bugs, and the simulator three. It misses the epoch that ends without a pass.
 
+## An independent check
+
+It ran on 60f9eb31, with Python on two to four workers of a busy machine. Its own model ran every call and read again in order of position, and compared the replies, the last state, the events and the timers.
+**No reply was wrong, and every call was answered,** in about 450,000 replies. With one call left out of its record, the model failed as it should.
+
+| | tried |
+|---|---|
+| The hot function | It pops from a sorted map, changes an index or a unique value, sets timers, emits, adds, deletes its entity, aborts or raises. It reads the time, the caller or a random number. It has a large field, is slow, loops, or calls on. |
+| Its callers | Declined cards, aborts that depend on the number, refunds, sections of seven seats, two hot entities in either order, timers, and calls whose root is the hot entity. |
+| Faults | Each worker killed, workers frozen or stopped, upgrades, and crashes of the whole cluster. Also with 64 KiB of memory for rows. |
+
+The recipe gave 12,000 seats in exact order, in at most three epochs, and 47 of them in the serial lane. The simulator passed 100 seeds with forecasts in each of its runs with timers, events, deletions, disks and reads.
+
+- **A rest covers all entities of a function.** One pool whose purchases abort by their number sent 70% of the calls to the serial lane, although half were for another pool.
+- **A ticket that is named after its number and sets a unique field** put 60% of the purchases in the serial lane, and the slowest took 13 epochs. An ordinary index costs nothing like that, nor does a unique field of the pool. We did not trace it.
+- **With seven seats a section,** the slowest search took 20 epochs.
+- **Forecasts had taken bit 22 of the simulator's seeds.** Four recorded seeds have that bit, and so no longer ran the applications on which they were found. They do again, and pass.
+- **A call of the sale takes 1.0% more instructions** than at 69176eea: 31,250 against 30,934, by `engine-bench count sale` in release builds. That is for all changes up to ab8d8c86 together. Its messages have the same 315 bytes, and its epochs three steps.
+
 ## What went wrong
 
 - **Probes ran on the rows that the pass had left.** A ticket that had just been issued then made the probe abort, the forecasts went wrong, and that kept itself going: 77% of calls ended in the serial lane. Probes now see the epoch's first rows.
