@@ -98,7 +98,9 @@ impl Dispatcher {
                 Ok(()) = control.changed() => release(&mut held, &mut control, &mut in_flight),
                 () = &mut timer => {
                     held.sweep(Instant::now());
-                    in_flight.advance(control.borrow().last_cut(), Instant::now());
+                    let control = control.borrow();
+                    in_flight.inline_until = control.inline_until();
+                    in_flight.advance(control.last_cut(), Instant::now());
                 }
                 // Handle replies before new calls, and all waiting replies together, so that they
                 // share one write.

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_cluster::overload::{Flow, Priority, Tuning, priority_of};
 use epochwright_cluster::{Cut, EpochTimes, Member, Timing, View, ViewNumber};
-use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
+use epochwright_engine::{Answer, Application, Backlog, BatchWriter, Epoch, GatewayId, Reply};
 use epochwright_log::Offset;
 
 use crate::backpressure::Backpressure;
@@ -73,9 +73,10 @@ struct Pending {
     unanswered: usize,
     /// The calls that were [shed], by index, whose clients have not been told yet.
     shed: Vec<(usize, &'static Refusal)>,
-    /// How often it was put in a record, and the newest view when it last was.
+    /// How often it was put in a record, and the newest view and epoch when it last was.
     copies: u32,
     view: ViewNumber,
+    epoch: Epoch,
     arrived: Instant,
     /// When the submission arrived, or was last known to have been executed. Calls that are resent
     /// after execution were waiting for the store or for a link, which does not indicate overload.
@@ -121,6 +122,8 @@ pub(crate) struct InFlight {
     longest_wait: Duration,
     /// The view of the newest cut, as of the last sweep.
     cut_view: ViewNumber,
+    /// See [`ControlLog::inline_until`](epochwright_cluster::ControlLog::inline_until). Set it before each sweep.
+    pub(crate) inline_until: Epoch,
     out_of_memory_until: Instant,
     pub(crate) timer: CallTimer,
     pub(crate) shards: Shards,
@@ -157,6 +160,7 @@ impl InFlight {
             detector: overload::Detector::new(now),
             longest_wait: Duration::ZERO,
             cut_view: 0,
+            inline_until: 0,
             out_of_memory_until: now,
             timer: CallTimer::default(),
             shards,
@@ -187,6 +191,7 @@ impl InFlight {
             shed: Vec::new(),
             copies: 0,
             view: 0,
+            epoch: 0,
             arrived: now,
             entered: now,
             sent: now,
@@ -274,8 +279,8 @@ impl InFlight {
                 (requests, bytes) = (requests + 1, bytes + record.bytes() - before);
                 self.queue.credit -= overload::weight(record.bytes() - before);
             }
-            (pending.copies, pending.view) =
-                (pending.copies + 1, self.routing.0.max(self.cut_view));
+            (pending.copies, pending.view, pending.epoch) =
+                (pending.copies + 1, self.routing.0.max(self.cut_view), self.shards.epoch);
             if only.is_some() {
                 continue;
             }
@@ -535,7 +540,8 @@ impl InFlight {
                 }
                 Stage::Executed(at) => (now - *at >= TUNING.replies.overdue).then_some("overdue"),
             };
-            pending.tell_of_shed_calls(self.cut_view, (throttle, &self.metrics), now);
+            let cuts = (self.cut_view, self.inline_until);
+            pending.tell_of_shed_calls(cuts, (throttle, &self.metrics), now);
             if pending.unanswered == 0 && pending.shed.is_empty() {
                 self.queue.remove(*number, pending.flow);
                 return false;

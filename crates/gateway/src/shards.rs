@@ -96,7 +96,8 @@ pub(crate) struct Shards {
     /// How many records that had.
     last_records: usize,
     usual_latency: Duration,
-    epoch: Epoch,
+    /// That of the newest cut that it has observed.
+    pub(crate) epoch: Epoch,
 }
 
 impl Shards {

@@ -70,6 +70,7 @@ pub struct ControlLog {
     /// The view that `metadata.handover` makes.
     handed_over: Option<View>,
     last_cut: Option<(Cut, u128)>,
+    inline_until: Epoch,
     accepted_attempts: AcceptedAttempts,
     checkpoint: Option<Checkpoint>,
     metadata: CheckpointMetadata,
@@ -139,6 +140,7 @@ impl ControlLog {
                     let handover = cut.metadata.handover.as_ref();
                     self.handed_over = handover.and_then(|it| it.view(&checkpoint.view));
                     self.home = Some(checkpoint.view.clone());
+                    self.inline_until = cut.epoch;
                     self.take_cut(at, cut);
                     accepted(at, &record, self.view());
                 }
@@ -294,6 +296,9 @@ impl ControlLog {
         self.metadata.topic_ends.add(&cut.events, &cut.topic_changes, cut.stamp.time);
         self.metadata.topics.take_cut(cut.stamp.time, &cut.topic_changes);
         self.topic_requests.retain(|_, change| self.metadata.topics.allows(change));
+        if cut.inputs.iter().flat_map(|(_, records)| records).any(|it| it.offset().is_none()) {
+            self.inline_until = cut.epoch;
+        }
         self.last_cut = Some((cut.clone(), cut.hash()));
         self.accepted_attempts.add(EpochAttempt::of_cut(cut));
     }
@@ -356,6 +361,11 @@ impl ControlLog {
 
     pub fn last_cut(&self) -> Option<&Cut> {
         self.last_cut.as_ref().map(|(cut, _)| cut)
+    }
+
+    /// No cut after this epoch has an [inline](crate::InputRecord::Inline) record, which runs again once it is in the log.
+    pub fn inline_until(&self) -> Epoch {
+        self.inline_until
     }
 
     /// Whether the last cut's workers would stop at any record that this release appends.

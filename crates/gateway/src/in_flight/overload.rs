@@ -243,6 +243,8 @@ impl InFlight {
                 let answer = Answer::Overloaded(self.rates.throttled(flows)?);
                 Some(Reply { ticket: number * TICKETS_EACH + index as u64, answer })
             }));
+            // These answers are for the copy that was due. An earlier one may still run.
+            pending.copies += u32::from(pending.copies > 0);
             // Any calls of other flows go on.
             self.queue.remove(number, std::mem::take(&mut pending.flow));
             self.queue.push(number, pending);

@@ -1,14 +1,14 @@
 //! Tells clients of the calls that were shed, once it is known whether they may still run.
 //!
 //! `overloaded` promises that this attempt has no effect. A worker's answer shows that only for one copy of
-//! the call, and only in one view: a gateway may have appended the call twice, and a new view reads again
-//! each record that no cut has finished. So the reply waits until cuts have finished the call's only
-//! copy, in the view that it was sent in. In every other case the client gets `unavailable`.
+//! the call, and only in one view: a gateway may have appended the call twice, a cut may have a late preview as well,
+//! and a new view reads again each record that no cut has finished. So the reply waits until cuts have finished
+//! the call's only copy, in the view that it was sent in. In every other case the client gets `unavailable`.
 
 use std::time::Instant;
 
 use epochwright_cluster::ViewNumber;
-use epochwright_engine::Answer;
+use epochwright_engine::{Answer, Epoch};
 
 use super::{Pending, Stage};
 use crate::metrics::Metrics;
@@ -31,7 +31,7 @@ impl Pending {
     /// Replies for the calls that were shed, unless it is too early. `view` is that of the newest cut.
     pub(super) fn tell_of_shed_calls(
         &mut self,
-        view: ViewNumber,
+        (view, inline_until): (ViewNumber, Epoch),
         (throttle, metrics): (&Throttle, &Metrics),
         now: Instant,
     ) {
@@ -39,7 +39,7 @@ impl Pending {
         let is_certain = match (self.copies, &self.stage) {
             _ if self.shed.is_empty() => return,
             (0, _) => true,
-            (1, Stage::Executed(_)) => self.view == view,
+            (1, Stage::Executed(_)) => self.view == view && inline_until <= self.epoch,
             (1, Stage::Appending | Stage::Logged(_)) if !is_late => return,
             _ => false,
         };
