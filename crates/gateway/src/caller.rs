@@ -239,3 +239,22 @@ impl Caller {
         Err(Refusal::new(StatusCode::FORBIDDEN, "forbidden", message))
     }
 }
+
+#[test]
+fn a_token_has_its_priority_and_a_request_can_only_lower_that() {
+    use Priority::{Background, Critical, Normal};
+
+    let priorities = |grant: &str| {
+        let grant = Some(Arc::new(serde_json::from_str(grant).unwrap()));
+        [(false, Normal), (false, Critical), (false, Background), (true, Critical)].map(
+            |(is_background, function)| {
+                let caller = Caller { grant: grant.clone(), is_background, ..Caller::default() };
+                function.with(caller.priority())
+            },
+        )
+    };
+    assert_eq!(priorities("{}"), [Normal, Critical, Background, Background]);
+    let critical = priorities(r#"{"priority": "critical"}"#);
+    assert_eq!(critical, [Critical, Critical, Background, Background]);
+    assert_eq!(priorities(r#"{"priority": "background"}"#), [Background; 4]);
+}

@@ -9,7 +9,7 @@
 //! come back are not in it, and so hold up nobody.
 
 use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use epochwright_cluster::overload::{Client, Flows};
@@ -28,6 +28,12 @@ const SHARDS: usize = 64;
 /// One call in this many is in the sample.
 pub(crate) const SAMPLE: usize = 32;
 
+#[cfg(not(test))]
+type Hasher = std::hash::RandomState;
+/// Tests get the same sample in every run.
+#[cfg(test)]
+type Hasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
+
 /// One call, in all of its attempts.
 #[derive(Clone, Copy)]
 pub(crate) struct Waiter {
@@ -39,7 +45,7 @@ pub(crate) struct Waiter {
 type Places = [HashMap<u64, Place>; 2];
 
 pub(crate) struct WaitingRoom {
-    hasher: RandomState,
+    hasher: Hasher,
     shards: [Mutex<BTreeMap<Client, Places>>; SHARDS],
     /// Each sampled call's flows, and the time of its last attempt.
     line: Mutex<BTreeMap<(Place, u64), (Flows, u64)>>,

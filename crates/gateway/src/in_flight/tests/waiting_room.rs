@@ -93,7 +93,7 @@ fn a_crowd_is_served_in_about_the_order_of_its_arrival_and_no_slower_for_that() 
             println!("{gateways}, {keep_ids}: {millis} ms, {attempts} attempts, {turns:?}, {reported_wait}");
             crowd
         });
-        assert!(fair.out_of_turn(0.9) < forgetful.out_of_turn(0.9) / 2.5);
+        assert!(fair.out_of_turn(0.9) < forgetful.out_of_turn(0.9) / 3.0);
         assert!(fair.millis < forgetful.millis * 11 / 10);
         assert!(fair.reported_wait > 12.0, "the last wait for two thirds of the whole time");
     }
