@@ -50,7 +50,11 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
     assert_eq!(client.get("/v1/requests/old-0").body, first[0]);
     assert_eq!(client.get("/v1/requests/never").status, 404);
 
-    let refusal = client.call_once("new", "wallet/ada/get", "").unwrap();
+    // After a slow append the gateway cannot tell that no copy will run, and so does not give the reason.
+    let refusal = eventually("a certain reply", || {
+        let reply = client.call_once("new", "wallet/ada/get", "").unwrap();
+        (reply.error() != (503, "unavailable")).then_some(reply)
+    });
     assert_eq!(refusal.error(), (503, "overloaded"));
     assert!(refusal.body["error"]["message"].as_str().unwrap().contains("memory limit"));
     assert_eq!(client.read("wallet/ada/get", "").body["result"]["balance"], 2000);
