@@ -187,6 +187,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W154](W154.md) | A pending timer loses a model's extra members in an upgrade | fixed |
 | [W141](W141.md) | Reordering an enum changes the values that a conversion still makes | fixed |
 | [W142](W142.md) | More casts of a plain amount wrap in a `#[functions]` block | fixed |
+| [W330](W330.md) | A call that got `overloaded` ran | fixed |
 | [W149](W149.md) | After an upgrade, a Pydantic model in a union is read as another | fixed |
 | [B68](B68.md) | A cache that is cleared when full can abort | fixed |
 | [W118](W118.md) | More set-ups on first use were undone in part | fixed |
