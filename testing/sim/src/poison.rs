@@ -59,7 +59,6 @@ pub fn poison(seed: u64, trace: bool) -> Run {
 }
 
 /// The same, but with outputs from the first epoch on and the tightest limit on them, whatever the seed draws.
-/// Standbys come from the store, as they did when these seeds were found (`journal/bugs/B39.md`).
 pub fn recorded_poison(seed: u64, trace: bool) -> Run {
     run(seed, trace, true)
 }
@@ -69,7 +68,6 @@ fn run(seed: u64, trace: bool, always_records: bool) -> Run {
         if always_records {
             world.config.settings.first_recorded_epoch = 0;
             world.config.settings.unsaved_output_bytes = 0;
-            world.config.has_copies = false;
         }
         world.bad_calls = worker::BadCalls::default();
         world.config.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];
