@@ -19,7 +19,8 @@
 //! **Growth.** Each record reports its gateway's [`Trend`]. While a backlog is growing, calls that
 //! are already late give way to the others, so the calls that do run are quick. This is close to
 //! adaptive LIFO (Maurer, 2015). When the growth stops, the oldest calls go first again. The oldest
-//! record never gives way for long.
+//! record never gives way for long. None does while workers keep failing, since each new view reads on
+//! from the oldest record that has not run, and so repeats all that went ahead of it.
 //!
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
 //! queues are shed. Each reply names its flow, and the gateway then throttles that flow. A flow's
@@ -68,6 +69,8 @@ pub struct Selection {
 /// Schedules one shard's queue.
 #[derive(Default)]
 pub struct Scheduler {
+    /// The view may soon end, so late records do not give way.
+    pub(crate) keeps_order: bool,
     growing_until: Duration,
     shedding_until: Duration,
     /// The calls that gateways have reported as throttled since the last epoch.
@@ -269,7 +272,7 @@ impl Scheduler {
                 .iter()
                 .any(|it| !it.calls.is_empty() && !self.heavy.contains(&it.flow));
         self.has_served_oldest = is_starved && !self.has_served_oldest;
-        let first = usize::from(self.has_served_oldest);
+        let first = if self.keeps_order { late } else { usize::from(self.has_served_oldest) };
         for index in (0..first).chain(late..queue.len()).chain((first..late).rev()) {
             let (record, is_full) = (&mut *queue[index], bytes > max_bytes);
             bytes += record.choose(false, |group| {
