@@ -54,6 +54,7 @@ The simulator's `--copies` found ten of eleven planted bugs within 150 seeds. It
 - **A load had also shown that the store was whole.** A move could now end the view in which workers were saving again what the store had lost. So no move is ready while a member reports such a loss.
 - **That rule found an older bug,** in a seed of the simulator. A worker that stood by never heard that the store was sound again, and reported a loss for ever.
 - **The first version loaded from the store in many small batches,** as peers declined one partition after another. A load now waits until they have been asked for all.
+- **A fault test failed, and we turned copies off in it.** That hid [an older bug](bugs/B12.md#it-came-back), which copies do not make worse. The test has them again.
 - **A first fix of [K66](bugs/K66.md) left a newcomer out until the move ended,** and so for ever behind one that was stuck.
 
 ## What remains
@@ -62,5 +63,4 @@ The simulator's `--copies` found ten of eleven planted bugs within 150 seeds. It
 - **A worker must reach the store to become a member,** since every checkpoint needs its part. While the store is down, one that returns only holds copies, for which a failover can take it back.
 - **An image is whole in memory on both sides,** so a partition of over 128 MiB comes from the store.
 - **Each partition is a round of six thread wake-ups.** On the crowded host that was 6 to 15 ms, which bounds a move of many small partitions.
-- **[One seed of the search for bad input](bugs/B39.md) misses its time with copies.**
 - **A restart no longer shows that a partition can be loaded.** The audit and the scrub still do.

@@ -19,8 +19,8 @@ With a window of 1 MiB from the tenth second on, and the same run until then, th
 **Still open.** A floor under each limit would make these seeds pass. But it would change nothing in a real cluster, and the simulator would no longer reach those limits. So the seeds keep their load and their time, and fail.
 
 **Test.** `a_record_for_each_member_is_read_in_time_by_epochs_of_one_record` runs seed 188 at two epochs a second, and is expected to fail. At the seed's own pace, a change of timing had let it pass. The other seeds have no such test, since any change of timing can decide them. All three passed after the fix for [H95](H95.md), which does nothing about their causes.
-The tests of single seeds of `--poison` record every epoch, as they did before. They also take their standbys from the store, as before.
-With [copies from peers](../copies-from-peers.md), seed 101202 runs another course and misses its 30 s: screening works through repeats for 16 s in one view, and four more views follow. Of twelve random continuations after the faults, two failed with copies and none without. We have not shown that this is only chance.
+The tests of single seeds of `--poison` record every epoch, as they did before.
+Seed 101202 then still failed by chance, since [each view ran the same records again](B12.md#it-came-back). That is fixed, but we have not measured it with epochs that record nothing.
 
 Seed 620433 of `--handovers` also missed its time, as one of 20,000 at commit 550b51da. It has the third limit, no room to keep values, and bursts of 600 calls whose runs seem to take about 8 ms each.
 Its clients end 42 s after the faults, or 29 s with a wide window from the seventh second on. So the window is only a part of the cause, and the rest is the engine's.
