@@ -16,7 +16,7 @@
 //! as that much shorter. A background flow is the reverse. Beside other calls it also gets no more than
 //! keeps epochs short.
 //!
-//! **Growth.** Each record reports its gateway's [`Trend`]. While a backlog is growing, calls that
+//! **Growth.** Each record reports its gateway's [`Trend`]. While a long backlog is growing, calls that
 //! are already late give way to the others, so the calls that do run are quick. This is close to
 //! adaptive LIFO (Maurer, 2015). When the growth stops, the oldest calls go first again. The oldest
 //! record never gives way for long. None does while workers keep failing, since each new view reads on
@@ -56,6 +56,10 @@ const SAVED_EPOCHS: u32 = 3;
 /// A flow's late calls are shed only if its rate is at least this part of the highest one, and its
 /// queue this part of the longest.
 const HEAVY_SHARE: f64 = 0.25;
+
+/// A queue is long if it has this much work, or its oldest call has waited for this time. A shorter one is
+/// served in order: its late calls are few and will hardly be shed, but would wait for as long as it grows.
+const LONG_QUEUE: Duration = Duration::from_millis(450);
 
 /// What a shard gives to one epoch.
 #[derive(Default)]
@@ -139,7 +143,8 @@ impl Scheduler {
         let quota = sizer.quota(false) * part;
         let background = queue.iter().map(|record| u64::from(record.background)).sum::<u64>();
         let background_quota = sizer.background_quota(now) * part;
-        let fits = queue.iter().map(|record| f64::from(record.requests)).sum::<f64>() <= quota
+        let waiting = queue.iter().map(|record| f64::from(record.requests)).sum::<f64>();
+        let fits = waiting <= quota
             && (background == 0 || background_quota.is_infinite())
             && queue.iter().map(|record| record.batch.bytes()).sum::<usize>() <= max_bytes
             && !queue.iter().any(|record| record.is_sorted());
@@ -156,7 +161,9 @@ impl Scheduler {
             let max_wait = if now < self.shedding_until { queue_wait } else { 2 * queue_wait };
             // A record is late if the next epoch would find that it has waited too long.
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
-            let gives_way = now < self.growing_until.max(self.shedding_until);
+            let is_long = waiting > recent * LONG_QUEUE.div_duration_f64(sizer.tuning.hold)
+                || queue.first().is_some_and(|oldest| now - oldest.read_at > LONG_QUEUE);
+            let gives_way = now < self.shedding_until || now < self.growing_until && is_long;
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
             let quotas = [quota, limit, sizer.usual_quota() * part, background_quota];
             self.share_out(queue, late, quotas, sizer, now);

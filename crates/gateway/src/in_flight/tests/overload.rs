@@ -65,6 +65,17 @@ fn a_pause_near_capacity_does_not_tip_a_contended_cluster_over() {
     }
 }
 
+/// As around a handover, the cluster pauses, and is then a little slower than its load for a while.
+#[test]
+fn no_call_waits_much_longer_than_the_others_in_a_short_backlog() {
+    for (pause, slow, load) in [(0, 2000, 29), (80, 500, 36), (150, 1000, 29)] {
+        let cluster = Cluster { slow: 1000..1000 + pause + slow, ..Cluster::new(120) };
+        let run = Run::through([any_key; 2], cluster, 4000, 1000..1000 + pause, |_| [load; 2]);
+        let (longest, retries) = (run.most(0..4000, |seen| seen.latency), run.retries(0..4000));
+        assert!(longest < 400 && retries == 0, "{longest} ms, {retries} refused, after {pause} ms");
+    }
+}
+
 #[test]
 fn an_idle_cluster_that_jumps_to_most_of_its_capacity_refuses_nothing() {
     for trickle in [0, 1] {
