@@ -109,8 +109,6 @@ pub const FEW_SHARDS_SEEDS: u64 = 1 << 27;
 pub const CRAMPED_SEEDS: u64 = 1 << 29;
 /// In seeds with this bit, most types are placed by a prefix of their keys.
 pub const PLACED_SEEDS: u64 = 1 << 30;
-/// In seeds with this bit, most calls use the answer of a hot entity, and get forecasts of it at once.
-pub const FORECAST_SEEDS: u64 = 1 << 22;
 /// In seeds with this bit, most calls come from the public, and functions ask who began their transactions.
 pub const CALLER_SEEDS: u64 = 1 << 26;
 /// In seeds with this bit, workers often need copies from their peers, and some faults aim at those.
@@ -127,6 +125,8 @@ pub const MAP_SEEDS: u64 = 1 << 34;
 /// From this seed on, applications without timers have so small a limit on a transaction's size that
 /// many calls pass it.
 pub const TINY_SEEDS: u64 = 1 << 40;
+/// From this seed on, most calls use the answer of a hot entity, and get forecasts of it at once.
+pub const FORECAST_SEEDS: u64 = 1 << 41;
 
 /// How often each notable event happened, so that tests can notice runs that exercise nothing.
 pub type Counts = BTreeMap<&'static str, u64>;

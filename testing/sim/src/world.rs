@@ -94,7 +94,7 @@ impl World {
         config.aims_at_copies = seed & crate::COPY_SEEDS != 0;
         config.has_copies = config.aims_at_copies || seed.is_multiple_of(2);
         let application = match config.hot_calls {
-            _ if seed & crate::FORECAST_SEEDS != 0 => {
+            _ if seed >= crate::FORECAST_SEEDS => {
                 config.settings.retention.is_eager_to_forecast = true;
                 (config.batch_calls, config.has_cheap_calls) = (12, true);
                 RandomApplication::with_allocators(rng.roll())
