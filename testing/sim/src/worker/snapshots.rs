@@ -88,8 +88,13 @@ impl StoreTasks {
             let mut loss = loss.expect("damage is reported as a loss");
             let world = &host.world;
             let is_over = world.log.borrow().control.home().is_none_or(|it| it.number != view);
-            if loss.is_some() && !is_over {
-                if world.log.borrow().control.view().is_some_and(|it| it.number == began_in) {
+            if is_over {
+                world.count("audits that outlasted their view");
+            }
+            if loss.is_some() {
+                if !is_over
+                    && world.log.borrow().control.view().is_some_and(|it| it.number == began_in)
+                {
                     world
                         .fail(format!("checkpoint {} fails its audit: {loss:?}", checkpoint.epoch));
                 }
@@ -100,9 +105,6 @@ impl StoreTasks {
                     world.scheduler.sleep(Duration::from_millis(1)).await;
                 }
                 return host.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss });
-            }
-            if is_over {
-                world.count("audits that outlasted their view");
             }
             // A false alarm has stacks saved again, and later loads show whether they are right.
             if world.audits_fail.get() == Some(true) || (world.is_fault_period() && world.one_in(6))
