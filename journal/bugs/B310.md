@@ -12,3 +12,5 @@ The audit then missed its objects. A real worker would log that nobody could rec
 **Test.** The scenario `audits_across_handovers`. The simulator still fails a seed at once if an audit misses objects in the view that it began in. After a handover it lets the worker read the log, as a node does, and fails if the worker then believes the loss.
 
 **Limits.** A worker that cannot read the log in time still reports the loss, as before. While every audit outlasts its worker 0, a real loss is not reported either, and nothing is cleaned.
+
+The new check then failed seed 1855, although nothing was lost. A paused worker had been evicted, and the simulator gave it its audit's result before it had read the log. A real worker reads the log before any loss, and a simulated one now does too.
