@@ -11,6 +11,7 @@
 //! | `hand-over W` | append a handover of all partitions |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
+//! | `intend-team W.. [ready=]` | append an intent for that team |
 //! | `drain VERSION` | ask the workers of that version to drain |
 //! | `stop W..` | tell workers to stop |
 //! | `call ID.. [shard=]` | append one record of calls |
@@ -101,6 +102,9 @@ impl Runner for World {
             ("go-back", []) => self.go_back(),
             ("intend", names) => {
                 self.intend(names, arguments.lookup_parse("ready")?.unwrap_or(false))
+            }
+            ("intend-team", names) => {
+                self.intend_team(names, arguments.lookup_parse("ready")?.unwrap_or(false))
             }
             ("drain", [version]) => self.drain(version),
             ("stop", names) => names.iter().for_each(|name| self.stop(name)),
@@ -203,6 +207,7 @@ scenarios! {
     standby_too_large
     standby_with_a_gap
     silent_owner
+    return_to_a_team
     first_owner_without_a_copy
     copies_from_peers
     planned_move

@@ -14,7 +14,7 @@ use epochwright_assembly::{Assembly, Part, Receipt};
 use epochwright_cluster::worker::{Effect, Event, Identity, LogSpace, Now, Settings, Worker};
 use epochwright_cluster::{
     ControlLog, ControlRecord, Drain, Feed, HeldReplies, Intent, Member, Preview, ReadBatch,
-    Subscription, Transfer, ViewNumber, next_view, version_hash,
+    Subscription, Transfer, View, ViewNumber, next_view, version_hash,
 };
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
@@ -138,15 +138,24 @@ impl World {
     }
 
     /// The first stores every partition, and the others have standbys of all.
-    pub(crate) fn propose_team(&mut self, names: &[&str], owner: Option<String>) {
+    fn team(&self, names: &[&str]) -> View {
         let members = Vec::from_iter(names.iter().map(|name| self.members[*name].clone()));
         let mut view = next_view(None, members.clone(), PARTITIONS, SECRET);
         let all = |nth: usize| vec![nth.min(names.len() - 1) as u16; PARTITIONS as usize];
         (view.number, view.members) = (self.decided.view_number() + 1, members);
         (view.placement.owners, view.standbys, view.second_standbys) = (all(0), all(1), all(2));
+        view
+    }
+
+    pub(crate) fn propose_team(&mut self, names: &[&str], owner: Option<String>) {
         let owner = names.iter().position(|it| Some(*it) == owner.as_deref());
-        view.first_owners = owner.map(all).unwrap_or_default();
-        self.append(ControlRecord::View(view).encode().into());
+        let first_owners = owner.map(|it| vec![it as u16; PARTITIONS as usize]).unwrap_or_default();
+        self.append(ControlRecord::View(View { first_owners, ..self.team(names) }).encode().into());
+    }
+
+    pub(crate) fn intend_team(&mut self, names: &[&str], ready: bool) {
+        let view = View { teams: vec![0; names.len()], ..self.team(names) };
+        self.append(ControlRecord::Intent(Intent { view, ready }).encode().into());
     }
 
     pub(crate) fn hand_over(&mut self, heir: &str) {
