@@ -143,6 +143,23 @@ fn a_late_machine_stays_out_when_a_dead_owner_is_evicted() {
 }
 
 #[test]
+fn a_late_machine_is_left_out_again_right_behind_the_first_cut_after_a_move() {
+    let mut rig = rig();
+    delay(&mut rig, 4, 4);
+    assert_eq!(rig.run(1000), 1);
+    let gone = owning(&rig).into_iter().find(|it| !team_of(&rig, 4).contains(it)).unwrap();
+    rig.workers[2 * gone..][..2].iter_mut().for_each(|it| it.leaving = true);
+    while rig.home().number == 1 {
+        rig.run(10);
+    }
+    [2 * gone, 2 * gone + 1].into_iter().for_each(|worker| rig.kill(worker));
+    // The rig's recovery takes 300 ms, and no checkpoint follows.
+    rig.run(550);
+    assert_eq!((rig.view().number - rig.home().number, rig.home().members.len()), (1, 22));
+    assert!(owning(&rig).len() == 4 && !owning(&rig).contains(&4), "{:?}", owning(&rig));
+}
+
+#[test]
 fn under_load_the_owners_are_few_again_after_a_move_although_nobody_is_late() {
     for (busy_workers, machines) in [(2.0, 4), (0.0, 11)] {
         let mut rig = rig();
