@@ -1,6 +1,6 @@
 # A check of priorities, places and jobs' rates
 
-This is an independent check of [priorities](priorities.md), on real processes of commit 60f9eb31, on a very busy machine. It found [W330](bugs/W330.md).
+This is an independent check of [priorities](priorities.md), on real processes of commit 60f9eb31, on a very busy machine. It found [W330](bugs/W330.md), and led to [a change for short backlogs](short-backlogs.md).
 
 | promise | what we did | first result |
 |---|---|---|
