@@ -41,7 +41,7 @@ First runs of seed 110321:
 | scenario | result |
 |---|---|
 | `backup`, `disks` | Held, on cd0cab2c, which has no copies from peers. |
-| `workers`, `zone`, `store-outage`, `store-cut` | Held, on 60f9eb31. |
+| `workers`, `zone`, `store-outage`, `store-cut`, `store-replay` | Held, on 60f9eb31. |
 | `backlog` | **P55 failed,** with shares of 171, 256, 256 and 341. All else held. |
 
 In `backlog` a coordinator that had just started evicted a dead worker before two of the three others had connected to it. So only one standby was promoted, and 171 partitions came from the store.
@@ -52,8 +52,8 @@ The checker looked at the shares at once, although they may differ for 20 s afte
 - **The two tests of evictions** are as strict about what now happens. But none showed any more that a late machine goes right behind a view of all members, so we added that for a move.
 - **A return that keeps the owners** had no test, and now has the scenario `return_to_a_team`. We saw both new tests fail with a planted bug.
 - **The workers' scenarios** that now say `no-copies` expect the same loads as before, and the test of K66 has become stricter.
-- **The recorded seeds of bad input** were given standbys from the store after one of them had failed with copies. That hid [a failure](bugs/B39.md) instead of explaining it.
+- **The recorded seeds of bad input** were given standbys from the store after one of them had failed with copies. That hid [a failure](bugs/B39.md), whose cause has since been found and fixed.
 
 ## Not tried
 
-The scenarios `replicas`, `chaos-replicated` and `store-replay`. Teams under a heavy load, with a Rust application or with several workers on a machine. Partitions of over a few megabytes, and an upgrade from an earlier release.
+The other scenarios, among them `chaos-replicated`. Teams under a heavy load, with a Rust application or with several workers on a machine. Partitions of over a few megabytes, and an upgrade from an earlier release.
