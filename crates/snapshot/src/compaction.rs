@@ -16,7 +16,7 @@ use crate::policy::{CompactionKind, Task};
 use crate::segment::{Segment, SegmentWriter};
 use crate::slice::{Slice, pack};
 use crate::value_index::ValueIndex;
-use crate::{Error, Tuning, Writer};
+use crate::{Error, Snapshots, Writer};
 
 /// One compaction job. Call [`step`](Self::step) until it is done, or drop it to abandon the rest.
 pub struct Compaction {
@@ -202,10 +202,10 @@ impl Group {
         let batch = snapshots.fill(self.batches[0].clone()).await?;
         let bottom: Vec<_> = self.tasks.iter().map(|task| task.bottom).collect();
         let clean_through = self.tasks.iter().map(|task| task.clean_through).min().unwrap_or(0);
-        let tuning = snapshots.tuning;
+        let own = snapshots.clone();
         let Encoded { object, contents, segments } = snapshots
             .spawner
-            .run(move || encode(name, secret, &tuning, &batch, &bottom, time, clean_through))
+            .run(move || encode(name, secret, &own, &batch, &bottom, time, clean_through))
             .await?;
         let kept = contents.bytes;
         if kept > 0 {
@@ -249,7 +249,7 @@ struct Encoded {
 fn encode(
     name: ObjectName,
     secret: Secret,
-    tuning: &Tuning,
+    Snapshots { tuning, spawner, .. }: &Snapshots,
     batch: &[Slice],
     bottom: &[bool],
     time: u64,
@@ -257,8 +257,10 @@ fn encode(
 ) -> Result<Encoded, Error> {
     let entry_bytes = batch.iter().map(Slice::bytes).sum::<u64>() as usize;
     let mut object = SegmentWriter::new(name, secret, tuning, entry_bytes, clean_through);
+    let mut give_way = spawner.giving_way();
     for slice in batch {
         slice.merge(|(key, value)| {
+            give_way();
             let has_expired = expiry::of_entry(key).is_some_and(|it| expiry::has_passed(it, time));
             if !has_expired && (value.is_some() || !bottom[slice.stack]) {
                 object.push((key, value));

@@ -9,6 +9,9 @@ pub trait Spawner: Send + Sync + 'static {
 
     /// Work that runs the application's code may take much longer. It calls this as it advances.
     fn advanced(&self) {}
+
+    /// Work that no call waits for calls this often. It may let other threads run first.
+    fn give_way(&self) {}
 }
 
 /// Runs the work at once, on the caller's thread.
@@ -22,6 +25,18 @@ impl Spawner for InlineSpawner {
 }
 
 impl dyn Spawner {
+    /// Returns what such work calls for each entry.
+    pub(crate) fn giving_way(&self) -> impl FnMut() {
+        const ENTRIES: u64 = 64;
+        let mut entries = 0_u64;
+        move || {
+            entries += 1;
+            if entries.is_multiple_of(ENTRIES) {
+                self.give_way();
+            }
+        }
+    }
+
     pub(crate) async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,

@@ -178,6 +178,8 @@ impl Writer {
         let stacks = changes.iter().flat_map(|(partition, changes)| {
             changes.by_kind().map(|(kind, some)| ((kind, *partition), some))
         });
+        let spawner = Arc::clone(&self.snapshots.spawner);
+        let mut give_way = spawner.giving_way();
         for ((kind, partition), some) in BTreeMap::from_iter(stacks) {
             some.for_each_sorted(|key, value| match (key, value) {
                 (&[kind::SPARE_IDS, kind], Some(ids)) => {
@@ -185,7 +187,10 @@ impl Writer {
                         self.state.lock().manifest.partitions[&partition].get(&kind).cloned();
                     object.push((key, Some(&spare_ids(&stack.unwrap_or_default(), ids))));
                 }
-                _ => object.push((key, value)),
+                _ => {
+                    give_way();
+                    object.push((key, value));
+                }
             });
             object.end_segment(StackId { partition, kind });
         }

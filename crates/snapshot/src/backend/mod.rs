@@ -21,15 +21,15 @@ mod s3_keys;
 mod s3_pace;
 #[cfg(feature = "s3")]
 mod s3_versions;
+mod threads;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
-
 pub use address::StoreAddress;
+pub use threads::TokioSpawner;
 
-use crate::{Error, ObjectStore, Spawner};
+use crate::{Error, ObjectStore};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot open the snapshot store {address}: {reason}")]
@@ -70,21 +70,5 @@ pub async fn remove_old_versions(address: &StoreAddress) -> Result<usize, Error>
         address::Place::Bucket(bucket) => s3::remove_old_versions(bucket).await,
         #[cfg(not(feature = "s3"))]
         address::Place::Bucket(_) => Err(Error::unavailable("the feature `s3` is missing")),
-    }
-}
-
-/// Runs the work on the blocking pool of the tokio runtime that asks for it.
-#[derive(Clone, Copy, Debug)]
-pub struct TokioSpawner;
-
-impl Spawner for TokioSpawner {
-    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
-        // Limit the threads, because each one that allocates keeps megabytes long after a load has
-        // finished.
-        static TURNS: Semaphore = Semaphore::const_new(8);
-        tokio::spawn(async {
-            let _turn = TURNS.acquire().await;
-            tokio::task::spawn_blocking(work).await
-        });
     }
 }
