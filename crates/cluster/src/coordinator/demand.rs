@@ -10,7 +10,7 @@
 //! - take much longer than their steps' round trips explain, with a good part of that time spent on work.
 //!
 //! A late owner makes epochs long too, but its round trips explain that. And the backlog of a pause does not count.
-//! A limit is dropped if the owners then do clearly more with ease.
+//! If the owners then do clearly more, the limit was one of other calls. What they do takes its place, unless they do it with ease.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -123,11 +123,11 @@ impl Demand {
         self.is_strained = is_complete
             && ((busy >= LEAST_BUSY && self.recent.iter().all(|(_, it)| it.is_backlogged))
                 || (busy >= 2.0 * LEAST_BUSY && self.recent.iter().all(is_long)));
-        if self.is_strained {
+        let carried = share * self.recent_rate(|it| it.calls);
+        let was_wrong = self.strain.take_if(|it| is_complete && EBB * carried > it.limit).is_some();
+        let is_hard = || self.recent.iter().any(|it| it.1.is_backlogged || is_long(it));
+        if self.is_strained || (was_wrong && is_hard()) {
             self.note_strain(now);
-        } else if is_complete && !self.recent.iter().any(|it| it.1.is_backlogged || is_long(it)) {
-            let carried = share * self.recent_rate(|it| it.calls);
-            self.strain.take_if(|it| EBB * carried > it.limit);
         }
     }
 

@@ -459,6 +459,20 @@ fn the_owners_narrow_again_once_they_have_done_far_more_than_their_limit_with_ea
     assert_eq!((rig.run(3000), owning(&rig).len(), rig.run(20_000)), (1, 4, 0));
 }
 
+/// As recorded: a set-up begins slowly, and goes on much faster in long epochs. The load follows within seconds.
+#[test]
+fn the_limit_of_a_slow_start_does_not_keep_the_owners_wide_once_they_have_done_far_more() {
+    let mut rig = narrow_under(0.34, true);
+    rig.pace.calls = 17_000;
+    assert_eq!((rig.run(600), owning(&rig).len()), (1, 8));
+    rig.pace = Pace { is_backlogged: false, calls: 120_000, ..rig.pace };
+    rig.busy_workers = 2.0;
+    assert_eq!(rig.run(10_000), 0);
+    rig.pace = Pace { took_micros: 10_000, work_micros: 20_000, calls: 2500, ..rig.pace };
+    rig.has_short_epochs = true;
+    assert_eq!((rig.run(4000), owning(&rig).len(), rig.run(20_000)), (1, 4, 0));
+}
+
 #[test]
 fn however_busy_the_owners_are_a_late_machine_stays_out_while_two_of_its_team_are_prompt() {
     let mut rig = rig();
