@@ -14,6 +14,7 @@ use crate::Epoch;
 /// All of the engine's tuning values.
 pub(crate) struct Tuning {
     pub(crate) commit: Commit,
+    pub(crate) forecasts: Forecasts,
     pub(crate) budget: Budget,
     pub(crate) run: Run,
     pub(crate) slow: Slow,
@@ -75,6 +76,15 @@ pub(crate) const TUNING: Tuning = Tuning {
         usual_trace_bytes: 48,
         usual_step_bytes: 128 << 10,
         max_reused_bytes: 8 << 10,
+    },
+    forecasts: Forecasts {
+        min_conflicts: 8,
+        allocator_epochs: 4096,
+        aborting_epochs: 64,
+        max_intents: 8,
+        max_bad_epochs: 6,
+        rest_epochs: (48, 3072),
+        budget_factor: 3,
     },
     budget: Budget {
         free_time: Duration::from_micros(30),
@@ -200,6 +210,9 @@ pub struct Retention {
     /// Any entity that an epoch has only added to goes in escrow, however few its visits and however
     /// little its room. That defers many calls, so it is only for small tests: see journal/escrow.md.
     pub is_eager_to_grant: bool,
+    /// One conflict makes a function an allocator, where it usually takes many. That costs calls epochs, so it
+    /// is only for small tests: see journal/forecasts.md.
+    pub is_eager_to_forecast: bool,
 }
 
 impl Default for Retention {
@@ -211,6 +224,7 @@ impl Default for Retention {
             blocked_event_bytes: 16 << 20,
             mistake_one_in: 0,
             is_eager_to_grant: false,
+            is_eager_to_forecast: false,
         }
     }
 }
@@ -337,6 +351,27 @@ pub(crate) struct Commit {
     /// Buffers with up to this much are used again. A larger message batch takes its buffer with it,
     /// and larger buffers of runs are freed when the next epoch begins.
     pub(crate) max_reused_bytes: usize,
+}
+
+/// Forecasts for allocators. journal/forecasts.md has the measurements.
+pub(crate) struct Forecasts {
+    /// So many conflicts at one entity in one pass make a function an allocator. The serial lane finishes
+    /// fewer sooner.
+    pub(crate) min_conflicts: u32,
+    /// It stays one for so many epochs after its answers last differed, which outlasts a lull and a rest.
+    pub(crate) allocator_epochs: Epoch,
+    /// For so many epochs after an abort, a function's transactions find out first whether they abort.
+    pub(crate) aborting_epochs: Epoch,
+    /// A transaction waits for a forecast in at most so many epochs, so that it reaches the serial lane in the end.
+    pub(crate) max_intents: u8,
+    /// An allocator rests after so many epochs in which most forecasts failed. The serial lane needs about three
+    /// to let go of an entity.
+    pub(crate) max_bad_epochs: u32,
+    /// Its first rest, and its longest. Each try in between costs its calls those epochs.
+    pub(crate) rest_epochs: (Epoch, Epoch),
+    /// A transaction with a forecast may overdraw a budget this many times, since leaving it out would fail all
+    /// that follow. Two lanes' budgets have let it through already.
+    pub(crate) budget_factor: u32,
 }
 
 /// The time budgets that bound one step on one worker.

@@ -4,6 +4,7 @@
 //!     cargo run --release -p engine-bench -- count sale,tpcc-standard-10
 //!     cargo run --release -p engine-bench -- path all-buy --workers 250 --shards 250 --calls 50000
 
+mod allocators;
 mod cluster;
 mod counting;
 mod larkspur;
@@ -49,7 +50,7 @@ struct Options {
     /// Take every epoch's opening, as a cluster does whose calls do not enter on their roots' machines.
     #[arg(long)]
     always_open: bool,
-    /// Calls in an epoch [default: 2,500, but 1,000 for the shop and 150 for TPC-C].
+    /// Calls in an epoch [default: 2,500, but fewer for the shop, allocators and TPC-C].
     #[arg(long)]
     calls: Option<NonZero<u64>>,
     /// [default: 200 to time, and otherwise 10]
@@ -65,6 +66,7 @@ impl Options {
 
 fn all_workloads(options: &Options) -> Vec<cluster::Workload> {
     let mut workloads = larkspur::workloads(options);
+    workloads.extend(allocators::workloads(options));
     workloads.extend(shop::workloads(options));
     workloads.extend(tpcc::workloads(options));
     workloads

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::budget::{Budget, BudgetKey};
+use super::forecasts::{ForecastRequest, Intent};
 use super::policy::{self, DeferReason};
 use crate::commit::{Context, Emitter};
 use crate::model::event::Emissions;
@@ -51,6 +52,8 @@ pub(crate) struct Attempt {
     pub(crate) refusal: Option<Answer<'static>>,
     /// The entities that it touched, if the next epoch or the plan may need them.
     pub(crate) footprint: Footprint,
+    /// What its latest run did at allocators.
+    pub(super) intent: Option<Box<Intent>>,
     /// It finished in the epoch that this one replays.
     pub(super) must_finish: bool,
     /// It may have hung or killed a worker, so it must not run on guessed state.
@@ -167,6 +170,7 @@ impl Attempt {
             is_blocked: false,
             refusal: None,
             footprint: Footprint::default(),
+            intent: None,
             must_finish,
             is_suspect,
             is_slow: false,
@@ -196,9 +200,15 @@ impl Attempt {
         self.footprint.iter().chain(root)
     }
 
+    pub(crate) fn forecast_requests(&self) -> impl Iterator<Item = ForecastRequest<'_>> {
+        let intent = self.intent.as_ref().filter(|_| self.status == Status::Deferred(Lane::Retry));
+        intent.into_iter().flat_map(|intent| intent.requests(&self.transaction))
+    }
+
     /// Decides whether the transaction gets a second dry run in this epoch.
     pub(super) fn plan_second_dry_run(&mut self, cx: &Context) -> Option<SecondDryRun> {
-        let Status::Deferred(lane) = self.status else { return None };
+        let (Status::Deferred(lane), None) = (&self.status, &self.intent) else { return None };
+        let lane = *lane;
         self.second_dry_run =
             match self.lacks && !self.is_suspect && !self.is_slow && !self.is_spared_dry_runs(cx) {
                 true if cx.policy.peeks(&self.transaction, lane) => Some(SecondDryRun::WithCopies),
@@ -233,7 +243,11 @@ impl Attempt {
 
     pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
         self.is_waiting = reason.is_wait();
-        self.has_only_spread = matches!(reason, DeferReason::Spreads);
+        self.intent.take_if(|_| !reason.is_conflict() || cx.lent.has_root_of(&self.transaction));
+        let history = &mut self.transaction.history;
+        history.intents += u8::from(self.intent.is_some());
+        history.has_copies = self.intent.as_ref().is_some_and(|intent| intent.is_complete);
+        self.has_only_spread = matches!(reason, DeferReason::Spreads) && self.intent.is_none();
         self.only_waits = matches!(reason, DeferReason::Failed(Cause::Slow))
             && is_at_hand(&self.footprint, cx.state);
         if self.is_waiting {
@@ -244,6 +258,9 @@ impl Attempt {
         self.status = match self.must_finish {
             true => Status::Ready,
             false if self.is_over_limit || self.transaction.is_out_of_time() => Status::SetAside,
+            false if self.intent.is_some() && !self.is_slow => {
+                policy::defer(self.transaction.order, Lane::Retry)
+            }
             false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
                 Status::Deferred(_) if cx.policy.slow_flows.contains(&self.transaction.flow()) => {
                     Status::Deferred(Lane::Serial)
@@ -440,6 +457,11 @@ impl Attempt {
             self.learn(run, None, &mut missing, cx);
             return Err(missing);
         }
+        if Intent::of(&run, &self.transaction, cx).is_some() {
+            // A forecast will show more than dry runs could.
+            self.learn(run, None, &mut missing, cx);
+            return Err(missing);
+        }
         scratch.lacking.insert(kind);
         let is_behind =
             may_dry_run && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
@@ -516,6 +538,7 @@ impl Attempt {
         cx: &mut Context,
     ) {
         self.footprint.add(&run);
+        self.intent = Intent::of(&run, &self.transaction, cx);
         self.lacks |= run.outcome.is_none() && run.detour.is_none();
         if run.detour.is_some() || self.transaction.history.insists {
             self.note_detour(&run, missing, cx);

@@ -337,6 +337,15 @@ impl Budget {
         self.accounts.is_empty() || !self.shares(budget_key).into_iter().any(is_spent)
     }
 
+    /// Whether a transaction that has a [forecast](super::forecasts) may run.
+    pub(super) fn has_room_for_forecast(&self, budget_key: BudgetKey) -> bool {
+        let is_spent = |(name, budget): (Name, Duration)| {
+            let budget = budget * TUNING.forecasts.budget_factor;
+            self.accounts.get(&name).is_some_and(|it| it.is_spent(budget))
+        };
+        self.overdrawn_by(budget_key).is_none() && !self.shares(budget_key).into_iter().any(is_spent)
+    }
+
     /// Refuses a transaction if one of its accounts is exhausted. Without `backlogs`, no burst is kept.
     pub(crate) fn admit(
         &mut self,

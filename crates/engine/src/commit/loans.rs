@@ -1,13 +1,14 @@
 //! The owner's side of copies: which have been requested, and which it has lent.
 //!
 //! Copies are requested in an epoch's last step and sent in the next epoch's first. So they cost no
-//! step, and show each entity exactly as that epoch finds it.
+//! step, and show each entity exactly as that epoch finds it, unless it has [forecasts](super::forecasts).
 
 use std::collections::BTreeMap;
 
 use super::Message;
 use super::copies::Copy;
 use super::entities::Entities;
+use super::forecasts::{Forecast, ForecastRequests, Forecasts};
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
@@ -29,7 +30,10 @@ pub(crate) enum Borrower {
 
 /// What an owner has been asked for.
 #[derive(Default)]
-pub(crate) struct Loans(BTreeMap<Borrower, KeyMap<Asked>>);
+pub(crate) struct Loans {
+    copies: BTreeMap<Borrower, KeyMap<Asked>>,
+    pub(crate) forecasts: ForecastRequests,
+}
 
 /// All that one borrower has asked of one entity.
 struct Asked {
@@ -44,7 +48,7 @@ impl Loans {
         borrower: Borrower,
         CopyRequest { key, extent, spans, may_write }: CopyRequest,
     ) {
-        let all = self.0.entry(borrower).or_default();
+        let all = self.copies.entry(borrower).or_default();
         let at = all.find_ref(key);
         let at = at.unwrap_or_else(|| {
             all.push(key.to_key(), Asked { extent, spans: Vec::new(), may_write })
@@ -55,12 +59,30 @@ impl Loans {
     }
 
     pub(crate) fn extents(&self) -> impl Iterator<Item = (&EntityKey, CopyExtent)> {
-        self.0.values().flat_map(|asked| asked.iter().map(|(key, asked)| (key, asked.extent)))
+        self.copies.values().flat_map(|asked| asked.iter().map(|(key, asked)| (key, asked.extent)))
     }
 
     /// Sends them all, as the last epoch left them.
-    pub(crate) fn lend(self, cx: &mut Context, send: impl Fn(&mut Context, WorkerIndex, Copy)) {
-        for (borrower, asked) in self.0 {
+    pub(crate) fn lend(
+        mut self,
+        cx: &mut Context,
+        send_copy: impl Fn(&mut Context, WorkerIndex, Copy),
+        send_forecast: impl Fn(&mut Context, WorkerIndex, Forecast),
+    ) {
+        let retries = self.copies.split_off(&Borrower::Retry(0));
+        Self::lend_copies(self.copies, cx, &send_copy);
+        if !cx.directives.is_replay() {
+            cx.lent.forecasts = self.forecasts.answer(cx, send_forecast);
+        }
+        Self::lend_copies(retries, cx, &send_copy);
+    }
+
+    fn lend_copies(
+        copies: BTreeMap<Borrower, KeyMap<Asked>>,
+        cx: &mut Context,
+        send: impl Fn(&mut Context, WorkerIndex, Copy),
+    ) {
+        for (borrower, asked) in copies {
             let (lane, to) = match borrower {
                 Borrower::Serial(sublane) => (Lane::Serial, cx.directives.worker_of(sublane)),
                 // A worker reads its own entities without copies.
@@ -82,7 +104,8 @@ impl Loans {
                     _ => Some(Right::Read),
                 };
                 let Some(right) = right else { continue };
-                let row = cx.state.read(key);
+                let forecast = cx.lent.forecasts.last_row(key).cloned();
+                let row = forecast.unwrap_or_else(|| cx.state.read(key));
                 let extent = if row.value_bytes(extent) <= room.value_bytes {
                     extent
                 } else {
@@ -95,7 +118,7 @@ impl Loans {
 
     /// Sends what the serial lane has asked for in the middle of an epoch.
     pub(super) fn lend_now(self, entities: &mut Entities, cx: &mut Context) {
-        for (borrower, asked) in self.0 {
+        for (borrower, asked) in self.copies {
             let Borrower::Serial(sublane) = borrower else {
                 unreachable!("only that lane fetches")
             };
@@ -184,6 +207,8 @@ pub(crate) struct Lent {
     loans: KeyMap<Loan>,
     /// What this worker's own retries asked of it.
     own: KeyMap<Asked>,
+    /// What it has forecast, until the runs begin.
+    pub(super) forecasts: Forecasts,
 }
 
 struct Loan {
@@ -222,8 +247,11 @@ impl Lent {
 
     /// Whether a transaction is outside the serial lane, which expects to write its root meanwhile.
     pub(super) fn has_root_of(&self, transaction: &Transaction) -> bool {
-        transaction.order.lane() != Lane::Serial
-            && self.loans.get(&transaction.root).is_some_and(|loan| loan.is_write_expected)
+        transaction.order.lane() != Lane::Serial && self.is_being_written(&transaction.root)
+    }
+
+    pub(super) fn is_being_written(&self, key: &EntityKey) -> bool {
+        self.loans.get(key).is_some_and(|loan| loan.is_write_expected)
     }
 
     /// Whether this worker's own retries asked for these large values in the last epoch.

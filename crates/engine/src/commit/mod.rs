@@ -22,7 +22,8 @@
 //!
 //! **Defer.** A deferred transaction is ordered before all new ones, and gets copies of the
 //! entities that it touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012).
-//! At first it runs at its root again. If it keeps conflicting it moves to the [serial
+//! At first it runs at its root again. If it uses the answer of a hot entity, it gets a [forecast](forecasts)
+//! of that. If it keeps conflicting it moves to the [serial
 //! lane](serial), which is ordered before everything else and runs in the same steps. Transactions
 //! that might conflict there go to the same worker, and others to different workers: see
 //! [sublanes](crate::step::sublanes).
@@ -43,6 +44,7 @@
 //! others, so it hands whatever it could not finish to one *serial worker*, which takes as many
 //! steps as it needs.
 
+mod allocators;
 mod attempt;
 mod budget;
 mod context;
@@ -51,6 +53,7 @@ mod diagnostics;
 mod entities;
 mod escrow;
 mod failures;
+mod forecasts;
 mod grantor;
 mod groups;
 mod huge_writes;
@@ -64,6 +67,7 @@ mod topics;
 mod visits;
 mod write_room;
 
+pub(crate) use allocators::Allocators;
 use attempt::SecondDryRun;
 pub(crate) use attempt::{Attempt, Status};
 pub(crate) use budget::{Budget, BudgetKey};
@@ -74,6 +78,7 @@ pub(crate) use copies::Copy;
 pub(crate) use diagnostics::Diagnostics;
 use entities::Entities;
 use escrow::Escrow;
+pub(crate) use forecasts::{Forecast, ForecastRequest};
 use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
 use loans::{LoanBudget, ReplayRoom, Right};
@@ -193,7 +198,7 @@ impl Commit {
     /// Runs the transactions that were sent to this worker.
     pub(crate) fn start(
         transactions: &[PackedTransaction],
-        copies: &[Copy],
+        (copies, forecasts): (&[Copy], &[Forecast]),
         grants: Vec<Grant>,
         cx: &mut Context,
     ) -> (Self, StepActivity) {
@@ -217,13 +222,16 @@ impl Commit {
         }
         serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
         commit.serial.step(cx);
-        commit.optimistic.run(optimistic, &mut commit.entities, cx);
+        let mut all_forecasts = std::mem::take(&mut cx.lent.forecasts);
+        forecasts.iter().for_each(|forecast| all_forecasts.receive(forecast));
+        let has_forecast = all_forecasts.begin(&mut commit.entities, cx.state);
+        commit.optimistic.run(optimistic, all_forecasts, &mut commit.entities, cx);
         if !commit.serial.is_busy() {
             commit.prepare_second_dry_run(cx);
         }
-        // Only a pass finds the transactions that have seen an entity in escrow.
+        // Only a pass finds the transactions that have seen an entity in escrow, or a wrong forecast.
         let has_granted = commit.optimistic.escrow.own().next().is_some();
-        let activity = if has_granted { StepActivity::Active } else { commit.activity(cx) };
+        let activity = if has_granted || has_forecast { StepActivity::Active } else { commit.activity(cx) };
         (commit, activity)
     }
 

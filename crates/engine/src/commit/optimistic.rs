@@ -7,6 +7,7 @@ use super::copies::Copies;
 use super::entities::{Entities, Entity};
 use super::escrow::Escrow;
 use super::failures::Failures;
+use super::forecasts::{Forecasts, Intent, Replaced};
 use super::groups::{Groups, Outgoing, PackedGroup};
 use super::pass::{Pass, PassInput, Rules};
 use super::policy::DeferReason;
@@ -33,6 +34,16 @@ fn view(entities: &mut Entities, copies: &Copies) -> impl View {
     }
 }
 
+/// Whether the run has allocated without a forecast, from an entity for which others have asked.
+fn jumps_the_queue(run: &Run, forecasts: &[Replaced], cx: &Context) -> bool {
+    run.touches.iter().skip(1).any(|(key, touch)| {
+        touch.is_read
+            && touch.written().is_some()
+            && cx.policy.allocators.is_reserved(key.hash())
+            && forecasts.iter().all(|forecast| forecast.key != *key)
+    })
+}
+
 #[derive(Default)]
 pub(super) struct Optimistic {
     pub(super) copies: Copies,
@@ -52,6 +63,7 @@ impl Optimistic {
     pub(super) fn run(
         &mut self,
         transactions: &[PackedTransaction],
+        mut forecasts: Forecasts,
         entities: &mut Entities,
         cx: &mut Context,
     ) {
@@ -87,11 +99,14 @@ impl Optimistic {
                 sent: 0..0,
             });
             let began = budget.since;
-            if let Some(run) = self.first_run(&mut local.attempt, scratch, budget, entities, cx) {
+            let replaced = forecasts.put_in(order, (entities, &mut self.copies), cx.state);
+            let attempt = &mut local.attempt;
+            if let Some(run) = self.first_run(attempt, &replaced, scratch, budget, entities, cx) {
                 let is_slow = budget.since - began > TUNING.commit.slow_run
                     && !cx.runner.slow.knows((request, None));
                 self.adopt(local, run, is_slow, entities, cx);
             }
+            replaced.into_iter().for_each(|it| it.put_back(entities, &mut self.copies));
         }
         self.local = all;
         std::mem::take(&mut self.outgoing).send(cx);
@@ -101,6 +116,7 @@ impl Optimistic {
     fn first_run(
         &self,
         attempt: &mut Attempt,
+        forecasts: &[Replaced],
         scratch: &mut Scratch,
         budget: &mut Budget,
         entities: &mut Entities,
@@ -112,14 +128,26 @@ impl Optimistic {
             return None;
         }
         let writer = Writer::run(&attempt.transaction);
-        let reason = match budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)) {
+        let admitted = match forecasts {
+            [_, ..] if budget.has_room_for_forecast(attempt.budget_key()) => Ok(()),
+            _ => budget.admit(attempt.budget_key(), Some(&mut cx.policy.backlogs)),
+        };
+        let reason = match admitted {
             Err(cause) => DeferReason::Failed(cause),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
                 Ok(run) if cx.policy.holds_back(writer, run.removed_bytes(), run.output) => {
                     attempt.learn(run, None, &mut MissingInput::default(), cx);
                     DeferReason::Failed(Cause::Busy)
                 }
-                Ok(run) if !attempt.transaction.history.must_free => return Some(run),
+                Ok(run) if !attempt.transaction.history.must_free => {
+                    attempt.intent = Intent::of(&run, &attempt.transaction, cx);
+                    if attempt.intent.is_none() || !jumps_the_queue(&run, forecasts, cx) {
+                        return Some(run);
+                    }
+                    attempt.footprint.add(&run);
+                    cx.runner.discard(run);
+                    DeferReason::Failed(Cause::Conflict)
+                }
                 Ok(run) => {
                     let frees = run.frees_memory(|key| view(key, cx.state));
                     let is_whole = run.touches.iter().all(|(_, touch)| touch.copy.is_some());

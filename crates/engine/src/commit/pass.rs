@@ -20,8 +20,9 @@ use crate::commit::Context;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Order};
-use crate::run::{Checked, Run, RunMode, Verdict, add_all};
+use crate::run::{Checked, Run, RunMode, Verdict, add_all, uses_result};
 use crate::state::{State, Work};
+use crate::step::allocation::{Allocation, Fate};
 use crate::step::failure::{Cause, Failure};
 use crate::tuning::TUNING;
 use crate::{Abort, FunctionId};
@@ -69,6 +70,8 @@ pub(super) struct Pass<'a, 'b> {
     escrow: &'a Escrow,
     budget: Budget,
     has_postponed: bool,
+    /// How many remote visits have assumed a result that does not hold.
+    conflicts: BTreeMap<(EntityId, FunctionId), u32>,
     cx: &'a mut Context<'b>,
 }
 
@@ -92,6 +95,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             escrow,
             budget,
             has_postponed,
+            conflicts: BTreeMap::new(),
             cx,
         };
         let (mut local, mut rest) =
@@ -120,7 +124,16 @@ impl<'a, 'b> Pass<'a, 'b> {
             remote_visits.sort_by_key(|remote| remote.header.order);
         }
         pass.groups.end_pass(pass.entities, pass.failures);
+        pass.announce_allocators();
         pass.has_postponed
+    }
+
+    fn announce_allocators(&mut self) {
+        let least = self.cx.policy.allocators.min_conflicts();
+        for (&(entity, function), &visits) in self.conflicts.iter().filter(|(_, it)| **it >= least) {
+            let (entity, fate) = (self.entities.key(entity).hash(), Fate::Conflict);
+            self.cx.outbox.summary.allocations.push(Allocation { entity, function, visits, fate });
+        }
     }
 
     fn remote(
@@ -155,6 +168,11 @@ impl<'a, 'b> Pass<'a, 'b> {
             }
             (_, Some(_)) => Cause::Conflict,
         };
+        if matches!(cause, Cause::Conflict | Cause::Exposed)
+            && uses_result(&arena.traces[visit.trace.clone()])
+        {
+            *self.conflicts.entry((visit.entity, visit.function)).or_default() += 1;
+        }
         self.announce(header, cause, visit.function);
     }
 

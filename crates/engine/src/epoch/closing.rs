@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::commit::{self, Attempt, Borrower, Commit, Loans, Policy, SerialFootprints, Status};
-use crate::commit::{Context, Emitter};
+use crate::commit::{Context, Emitter, ForecastRequest};
 use crate::epoch::dedup::Disposition;
 use crate::epoch::events::{self, Committed};
 use crate::epoch::failed_timers;
@@ -47,6 +47,8 @@ pub(crate) enum Message<'a> {
     Diagnostics(Order, #[serde(with = "serde_bytes")] &'a [u8]),
     /// To the owner of the root with this hash: a call has finished.
     Mark(#[serde(with = "postcard::fixint::le")] u64, Mark),
+    /// To an entity's owner, beside a `Fetch`.
+    Forecast(ForecastRequest<'a>),
 }
 
 /// What the offers have brought to one worker.
@@ -183,6 +185,9 @@ fn report_if_failed(
 }
 
 fn ask_for_copies(attempt: &Attempt, lane: Lane, outbox: &mut OutboxBuilder, cx: &Context) {
+    for request in attempt.forecast_requests() {
+        outbox.send(cx.state.owner(request.key.hash()), &Message::Forecast(request));
+    }
     for copy_request @ CopyRequest { key, extent, spans, .. } in attempt.copy_requests() {
         let owner = cx.state.owner(key.hash());
         if lane == Lane::Serial {
@@ -218,6 +223,7 @@ pub(crate) fn receive<'a>(
             Message::FetchFor(order, copy_request) => {
                 loans.ask(Borrower::Serial(sublanes.of(order)), copy_request)
             }
+            Message::Forecast(request) => loans.forecasts.add(from, request),
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
             Message::Mark(root, mark) => marks.push((root, mark)),

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Context;
-use crate::commit::{Copy, Loans};
+use crate::commit::{Copy, Forecast, Loans};
 use crate::model::expiry::{self, Second};
 use crate::model::request::CheckedCall;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
@@ -35,6 +35,7 @@ pub(crate) enum Message<'a> {
     Copy(Copy<'a>),
     /// To the owner of a call's root: the call is in the serial lane, so a new one with its ID is a repeat.
     InSerialLane(RequestHash),
+    Forecast(Forecast<'a>),
 }
 
 /// What the step has brought to one worker.
@@ -43,6 +44,7 @@ pub(crate) struct Dispatched<'a> {
     pub(crate) arrivals: Vec<Arrival<'a>>,
     pub(crate) transactions: Vec<PackedTransaction<'a>>,
     pub(crate) copies: Vec<Copy<'a>>,
+    pub(crate) forecasts: Vec<Forecast<'a>>,
     pub(crate) in_serial_lane: Vec<RequestHash>,
     pub(crate) erasures: Vec<Erasure>,
 }
@@ -122,20 +124,21 @@ pub(crate) fn send_transaction(packed: PackedTransaction, cx: &mut Context) {
     cx.outbox.send(runner, &Message::Transaction(packed));
 }
 
-/// Sends the copies that the last epoch asked for.
+/// Sends the copies and the forecasts that the last epoch asked for.
 pub(crate) fn send_copies(loans: Loans, cx: &mut Context) {
-    loans.lend(cx, |cx, to, copy| cx.outbox.send(to, &Message::Copy(copy)));
+    loans.lend(cx, |cx, to, copy| cx.outbox.send(to, &Message::Copy(copy)), |cx, to, forecast| cx.outbox.send(to, &Message::Forecast(forecast)));
 }
 
 pub(crate) fn receive(message_batches: &[PeerBatch]) -> Dispatched<'_> {
     let calls = likely_messages(message_batches) / 2;
     let (mut arrivals, mut transactions) = (Vec::with_capacity(calls), Vec::with_capacity(calls));
-    let (mut copies, mut in_serial_lane) = (Vec::new(), Vec::new());
+    let (mut copies, mut forecasts, mut in_serial_lane) = (Vec::new(), Vec::new(), Vec::new());
     for (_, message) in messages(message_batches) {
         match message {
             Message::Arrival(arrival) => arrivals.push(arrival),
             Message::Transaction(packed) => transactions.push(packed),
             Message::Copy(copy) => copies.push(copy),
+            Message::Forecast(forecast) => forecasts.push(forecast),
             Message::InSerialLane(request) => in_serial_lane.push(request),
         }
     }
@@ -144,5 +147,5 @@ pub(crate) fn receive(message_batches: &[PeerBatch]) -> Dispatched<'_> {
     transactions.sort_by_cached_key(|packed: &PackedTransaction| packed.order);
     let erasures = arrivals.extract_if(.., |it| it.gateway == ERASER.0.to_le_bytes());
     let erasures = erasures.filter_map(|it| Erasure::parse(it.request)).collect();
-    Dispatched { arrivals, transactions, copies, in_serial_lane, erasures }
+    Dispatched { arrivals, transactions, copies, forecasts, in_serial_lane, erasures }
 }

@@ -107,6 +107,10 @@ pub(crate) struct DeferralHistory {
     pub(crate) is_slow: bool,
     /// It has kept losing that work, and runs in the step.
     pub(crate) insists: bool,
+    /// The epochs after which it has waited for a [forecast](crate::commit::Forecast).
+    pub(crate) intents: u8,
+    /// The last was one, and it then ran to its end. So it has copies of the entities that decide whether it aborts.
+    pub(crate) has_copies: bool,
 }
 
 #[derive(Debug)]

@@ -371,6 +371,13 @@ impl Execution<'_, '_> {
             self.run_blind(callee, invocation);
             return Ok(Json::new());
         }
+        // No owner will check this run, but one may rehearse these calls.
+        for entry in [entry, &TraceEntry::Return(&[])] {
+            match &mut self.run.touches[callee].trace {
+                trace if trace.is_empty() => self.record(callee, entry),
+                trace => entry.record(trace),
+            }
+        }
         self.guess(callee, invocation)
     }
 

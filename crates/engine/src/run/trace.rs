@@ -1,17 +1,40 @@
 //! What one transaction asked of one entity, and all that the entity said.
 //!
 //! A trace is a list of encoded [`TraceEntry`] values in program order. It breaks off where the run
-//! first stopped. It begins with the caller, unless that is the usual one.
+//! first stopped, but for further calls to the entity that it lacked. It begins with the caller, unless that is the usual one.
 
 use serde::{Deserialize, Serialize};
 
-use crate::model::encoding::append;
+use crate::model::encoding::{append, read_all};
 use crate::{Caller, FunctionId, Json, Stop};
 
 /// The function with which a trace begins.
 pub(crate) fn first_function(trace: &[u8]) -> FunctionId {
     let (_enter, function): (u8, _) = postcard::from_bytes(open(trace).1).expect("a trace");
     function
+}
+
+/// Whether the caller of that function has used its result.
+pub(crate) fn uses_result(trace: &[u8]) -> bool {
+    let first = postcard::from_bytes(open(trace).1).expect("a trace");
+    matches!(first, TraceEntry::Enter { result_used: true, .. })
+}
+
+/// The caller, and the functions with their arguments that began while no other of the entity was running.
+pub(super) fn outer_calls(trace: &[u8]) -> (Caller<'_>, impl Iterator<Item = (FunctionId, &[u8])>) {
+    let ((caller, entries), mut running) = (open(trace), 0u32);
+    let calls = read_all(entries).filter_map(move |entry| match entry {
+        TraceEntry::Enter { function, arguments, .. } => {
+            running += 1;
+            (running == 1).then_some((function, arguments))
+        }
+        TraceEntry::Return(_) | TraceEntry::Abort { .. } => {
+            running = running.saturating_sub(1);
+            None
+        }
+        _ => None,
+    });
+    (caller, calls)
 }
 
 /// No entry begins with this byte.

@@ -1,5 +1,6 @@
 //! What goes into an epoch, what passes between its steps, and what comes out.
 
+pub(crate) mod allocation;
 pub(crate) mod directives;
 pub(crate) mod escrow;
 pub(crate) mod failure;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::model::stamp::{Epoch, Stamp};
 use crate::model::transaction::Order;
 use crate::state::Unmarked;
+use crate::step::allocation::Allocation;
 use crate::step::escrow::{Grant, Totals};
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
@@ -89,6 +91,7 @@ pub struct StepSummary {
     pub(crate) failures: Vec<Failure>,
     /// The functions that failed late.
     pub(crate) late_failures: Vec<FunctionId>,
+    pub(crate) allocations: Vec<Allocation>,
     /// The functions that have stalled a step, each with the trips to [helpers](crate::run::slow) that it has earned.
     pub(crate) slow_functions: Vec<(FunctionId, u32)>,
     /// The first transaction that the optimistic lanes cannot finish, in a replay or after a broken grant.
@@ -144,6 +147,7 @@ impl StepSummary {
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);
         self.late_failures.extend(&other.late_failures);
+        self.allocations.extend(&other.allocations);
         self.slow_functions.extend(&other.slow_functions);
         self.end = self.end.into_iter().chain(other.end).min();
         self.serial_busy |= other.serial_busy;
@@ -249,6 +253,8 @@ pub struct EpochStats {
     pub checks: u64,
     /// Visits to this worker's entities that reached it only as a sum.
     pub summed: u64,
+    /// Visits to this worker's entities that it ran ahead of their transactions.
+    pub forecasts: u64,
     /// Transactions that finished in the serial lane.
     pub serial: u64,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.

@@ -213,6 +213,11 @@ impl SlowRuns {
         self.is_calm
     }
 
+    /// Whether the function has lately been slow.
+    pub(super) fn suspects(&self, function: FunctionId) -> bool {
+        self.standings.get(usize::from(function.0)).is_some_and(Standing::is_suspect)
+    }
+
     /// Whether the request is slow. It then gets no predictions and no dry runs, which would lose its work.
     #[inline]
     pub(crate) fn knows(&self, name: Name) -> bool {
