@@ -149,7 +149,15 @@ impl Log for Client {
                 Ok(PartOutcome { receipt: Receipt::Refused, stored: Vec::new() })
             });
         }
-        self.parts.append((part, read))
+        let (epoch, bytes, began) = (part.cut.epoch, part.bytes(), crate::flip::micros());
+        let outcome = self.parts.append((part, read));
+        Box::pin(async move {
+            let outcome = outcome.await;
+            let stored = outcome.as_ref().map_or(0, |it| it.stored.len());
+            let line = format!("XH {epoch} {bytes} {began} {} {stored}\n", crate::flip::micros());
+            eprint!("{line}");
+            outcome
+        })
     }
 
     fn watch_space(&self) -> BoxStream<'static, SpaceReport> {

@@ -37,13 +37,18 @@ pub(super) async fn send_records(
             continue;
         };
         let Some((frames, next)) = batch.transpose()? else { return Ok(()) };
+        let is_small = frames.len() < 200_000;
         if pace != Pace::First {
             yield_now().await;
         }
         outgoing.answer(Ok(if empties_pieces { empty_pieces(frames) } else { frames })).await?;
+        if empties_pieces && crate::flip::on(1) && is_small {
+            tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+        }
         if pace == Pace::Slow && next >= owed_end {
             // At random, so that these readers do not all come at once.
             let pause = TUNING.embedded.slow_read_pause.mul_f64(rand::random_range(0.8..1.0));
+            let pause = if crate::flip::on(5) { pause * 3 } else { pause };
             let _ = timeout(pause, other_records.changed()).await;
             owed_end = service.control_bounds()?.end;
         }

@@ -33,6 +33,15 @@ pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
         let (opened, replica) = watch::channel(Weak::<Replica>::new());
+        tokio::spawn(async {
+            loop {
+                if crate::flip::on(3) {
+                    tokio::task::yield_now().await;
+                } else {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
+        });
         let mut terminations = signal(SignalKind::terminate())?;
         tokio::spawn(async move {
             terminations.recv().await;

@@ -151,7 +151,7 @@ impl RaftNetworkV2<Types> for Peer {
                     if !omissions.is_empty() {
                         *last_omission = Some(began.into());
                     }
-                    outgoing.send(&Some((request, omissions))).await?;
+                    outgoing.send(&Some((request, omissions, crate::flip::EPOCH.load(std::sync::atomic::Ordering::Relaxed)))).await?;
                     let spacing = spacing(archive.journal.stages().recent_input_commit());
                     if !has_backlog && let Some(left) = spacing.checked_sub(began.elapsed()) {
                         let _ =
@@ -205,6 +205,9 @@ impl RaftNetworkV2<Types> for Peer {
 /// For how long input is gathered after a message to a follower, unless a cut comes first. A message costs the
 /// same with one record as with ten, and so do its sync, its answer and the messages to readers.
 fn spacing(commit: Duration) -> Duration {
+    if crate::flip::on(4) {
+        return Duration::from_micros(2500);
+    }
     // A timer is late by half of its millisecond.
     (commit / 3).min(Duration::from_millis(2)).saturating_sub(Duration::from_micros(500))
 }

@@ -155,8 +155,9 @@ async fn next_request(
     replica: &Replica,
     incoming: &mut Incoming,
 ) -> Result<Option<AppendEntriesRequest<Types>>, LogError> {
-    let message: Option<(AppendEntriesRequest<Types>, Vec<Omission>)> = incoming.receive().await?;
-    let Some((mut request, omissions)) = message else { return Ok(None) };
+    let message: Option<(AppendEntriesRequest<Types>, Vec<Omission>, u64)> = incoming.receive().await?;
+    let Some((mut request, omissions, epoch)) = message else { return Ok(None) };
+    crate::flip::set(epoch, false);
     replica.hear(request.vote);
     if !omissions.is_empty() {
         let (stages, began) = (replica.archive.journal.stages(), Instant::now());
