@@ -151,10 +151,17 @@ impl Log for Client {
         }
         let (epoch, bytes, began) = (part.cut.epoch, part.bytes(), crate::flip::micros());
         let outcome = self.parts.append((part, read));
+        if crate::flip::at(epoch, 2) {
+            self.parts.task.run_here();
+            if crate::flip::at(epoch, 5) {
+                self.server.copier.send_here();
+            }
+        }
+        let spent = crate::flip::micros() - began;
         Box::pin(async move {
             let outcome = outcome.await;
             let stored = outcome.as_ref().map_or(0, |it| it.stored.len());
-            let line = format!("XH {epoch} {bytes} {began} {} {stored}\n", crate::flip::micros());
+            let line = format!("XH {epoch} {bytes} {began} {} {stored} {spent}\n", crate::flip::micros());
             eprint!("{line}");
             outcome
         })

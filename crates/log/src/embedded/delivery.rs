@@ -48,7 +48,6 @@ pub(super) async fn send_records(
         if pace == Pace::Slow && next >= owed_end {
             // At random, so that these readers do not all come at once.
             let pause = TUNING.embedded.slow_read_pause.mul_f64(rand::random_range(0.8..1.0));
-            let pause = if crate::flip::on(5) { pause * 3 } else { pause };
             let _ = timeout(pause, other_records.changed()).await;
             owed_end = service.control_bounds()?.end;
         }

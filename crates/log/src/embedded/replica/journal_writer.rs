@@ -77,7 +77,7 @@ impl JournalWriter {
                             self.stages.record(Stage::Disk, began);
                             // The newest covers the others, so Raft is woken only once.
                             waiters.drain(..).rev().for_each(|(it, _)| it.io_completed(Ok(())));
-                            if crate::flip::on(2) && crate::flip::LEADS.load(Ordering::Relaxed) == 1 {
+                            if crate::flip::on(7) && crate::flip::LEADS.load(Ordering::Relaxed) == 1 {
                                 thread::sleep(std::time::Duration::from_micros(1000));
                             }
                         }
