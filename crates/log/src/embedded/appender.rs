@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use super::eager::EagerTask;
 use super::folder::Identity;
 use super::packing::pack;
 use super::stale_copy::Run;
@@ -120,6 +121,7 @@ pub(super) struct Appender<A: Addition> {
     queue: mpsc::UnboundedSender<Pending<A>>,
     /// Bounds the bytes that are queued or in flight.
     permits: Arc<Semaphore>,
+    pub(super) task: EagerTask,
 }
 
 impl<A: Addition> Appender<A> {
@@ -131,8 +133,9 @@ impl<A: Addition> Appender<A> {
         stream: Stream,
     ) -> Self {
         let (queue, appends) = mpsc::unbounded_channel();
-        runtime.spawn(async move { run(&server, identity, stream, appends).await });
-        Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)) }
+        let task =
+            EagerTask::spawn(runtime, async move { run(&server, identity, stream, appends).await });
+        Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)), task }
     }
 
     pub(super) fn append(&self, record: A) -> BoxFuture<'static, Result<A::Outcome, LogError>> {

@@ -149,7 +149,11 @@ impl Log for Client {
                 Ok(PartOutcome { receipt: Receipt::Refused, stored: Vec::new() })
             });
         }
-        self.parts.append((part, read))
+        let outcome = self.parts.append((part, read));
+        // The next epoch begins just now, and the runtime's thread would have to wait for a core.
+        self.parts.task.run_here();
+        self.server.copier.send_here();
+        outcome
     }
 
     fn watch_space(&self) -> BoxStream<'static, SpaceReport> {

@@ -8,9 +8,11 @@ use bytes::Bytes;
 use epochwright_assembly::Copied;
 use epochwright_link::Links;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::sleep;
 
+use super::eager::EagerTask;
 use super::replica::REPLICAS;
 use super::wire::{self, Remote, Request, within};
 use crate::tuning::TUNING;
@@ -30,6 +32,7 @@ struct Way {
     queue: mpsc::UnboundedSender<Queued>,
     /// Bounds the bytes that wait. There is none until the connection is open, nor after it has failed.
     room: Arc<Semaphore>,
+    task: EagerTask,
 }
 
 impl Copier {
@@ -53,21 +56,27 @@ impl Copier {
         }
         Some(copied).filter(|it| it.replicas != 0)
     }
+
+    /// Sends what is queued from this thread, as far as that needs no waiting.
+    pub(super) fn send_here(&self) {
+        let ways = self.0.try_lock();
+        ways.iter().flat_map(|it| it.iter().flatten()).for_each(|way| way.task.run_here());
+    }
 }
 
 impl Way {
     fn open(links: &Links, address: &str) -> Way {
         let (queue, mut copies) = mpsc::unbounded_channel();
-        let way = Way { address: address.into(), queue, room: Semaphore::new(0).into() };
-        let (links, address, room) = (links.clone(), way.address.clone(), way.room.clone());
-        tokio::spawn(async move {
+        let (own_address, own_room) = (address.to_owned(), Arc::new(Semaphore::new(0)));
+        let (links, address, room) = (links.clone(), own_address.clone(), own_room.clone());
+        let task = EagerTask::spawn(&Handle::current(), async move {
             if let Err(error) = send_copies(&links, &address, &room, &mut copies).await {
                 tracing::debug!(%error, address, "the connection for copies ended");
                 room.close();
                 sleep(TUNING.connect_pause).await;
             }
         });
-        way
+        Way { address: own_address, queue, room: own_room, task }
     }
 }
 

@@ -21,6 +21,7 @@ mod client;
 mod copier;
 mod cuts;
 mod delivery;
+mod eager;
 mod end_note;
 mod filler;
 mod folder;
