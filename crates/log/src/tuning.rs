@@ -76,6 +76,8 @@ pub(crate) struct ReplicaTuning {
     /// The most uncommitted bytes of shards and topics, which is all that a cut can queue behind.
     /// With commits of 15 ms, it allows 140 MB/s.
     pub(crate) bulk_window_bytes: usize,
+    /// The most for which a worker's input is gathered. Calls that were not previewed wait for it.
+    pub(crate) max_input_pause: Duration,
     /// A smaller output passes through the leader. Two more messages would cost more than its bytes.
     pub(crate) min_copied_bytes: usize,
     /// How long a follower waits for a copy of an output. It outlasts TCP's repeat of a lost packet.
@@ -171,6 +173,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         timeout_half_life: Duration::from_secs(10),
         canvass_ahead: Duration::from_millis(30),
         bulk_window_bytes: 2 << 20,
+        max_input_pause: Duration::from_millis(4),
         min_copied_bytes: 16 << 10,
         copy_patience: Duration::from_millis(50),
         copy_pause: Duration::from_secs(1),

@@ -1,7 +1,7 @@
 //! Completes cuts from their parts, by the rule of [`Assembly`], on a lone log and on a leader alike.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwright_assembly::{Assembly, CutName, Part, Receipt};
@@ -21,6 +21,8 @@ pub(super) struct Cuts {
     assembly: Arc<Mutex<Assembly>>,
     /// Held while cuts are queued, which keeps them in order.
     turn: tokio::sync::Mutex<()>,
+    /// When the last cut was complete, and how long after the one before.
+    last: Mutex<(Instant, Duration)>,
     /// Changes when a control record that is no cut has been stored, such as a view that evicts a hub.
     pub(super) other_records: watch::Sender<()>,
 }
@@ -55,12 +57,18 @@ impl Default for Cuts {
         Cuts {
             assembly: Arc::new(assembly.into()),
             turn: ().into(),
+            last: Mutex::new((Instant::now(), Duration::ZERO)),
             other_records: watch::Sender::new(()),
         }
     }
 }
 
 impl Cuts {
+    /// About how long the last epoch took.
+    pub(super) fn interval(&self) -> Duration {
+        self.last.lock().1
+    }
+
     /// Ends at a moment when no cut is incomplete.
     pub(super) async fn await_gap(&self) {
         while !self.assembly.lock().is_between_cuts() {
@@ -76,7 +84,7 @@ pub(super) async fn add_part(
     part: Part,
     read: Offset,
 ) -> Result<BoxFuture<'static, Result<PartOutcome, LogError>>, LogError> {
-    let (Cuts { assembly, turn, .. }, view) = (service.cuts(), part.cut.view);
+    let (Cuts { assembly, turn, last, .. }, view) = (service.cuts(), part.cut.view);
     let (mut receipt, has_whole) = {
         let mut assembly = assembly.lock();
         (Ok(assembly.put(part)), assembly.has_whole(view))
@@ -84,6 +92,8 @@ pub(super) async fn add_part(
     let (control, mut appends) = (Channel::Stream(Stream::Control), Vec::new());
     if has_whole {
         let _turn = turn.lock().await;
+        let interval = last.lock().0.elapsed();
+        *last.lock() = (Instant::now(), interval);
         // One member's `read` is a fence for the whole view, and for no other.
         let next_whole = || assembly.lock().next_whole(view);
         while let Some(whole) = next_whole() {

@@ -4,12 +4,13 @@
 //! server's time, so the order and the number of those messages decide how soon a call is answered.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_assembly::piece;
 use futures::StreamExt;
 use tokio::task::yield_now;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::frame;
 use super::service::{Channel, Form, Service};
@@ -26,8 +27,8 @@ pub(super) async fn send_records(
 ) -> Result<(), LogError> {
     let mut other_records = service.cuts().other_records.subscribe();
     // Control records are kept in both forms, since they have so many readers.
-    let empties_pieces = form == Form::Bare && channel != Channel::Stream(Stream::Control);
-    let kept_form = if empties_pieces { Form::Whole } else { form };
+    let is_input = form == Form::Bare && channel != Channel::Stream(Stream::Control);
+    let kept_form = if is_input { Form::Whole } else { form };
     let mut batches = service.clone().read(channel, from, kept_form);
     // A slow reader pauses once it has all that was there when its last pause ended.
     let mut owed_end = service.control_bounds()?.end;
@@ -40,7 +41,11 @@ pub(super) async fn send_records(
         if pace != Pace::First {
             yield_now().await;
         }
-        outgoing.answer(Ok(if empties_pieces { empty_pieces(frames) } else { frames })).await?;
+        let may_gather = is_input && frames.len() < TUNING.read_batch_bytes / 4;
+        outgoing.answer(Ok(if is_input { empty_pieces(frames) } else { frames })).await?;
+        if let Some(pause) = may_gather.then(|| service.input_pause()).filter(|it| !it.is_zero()) {
+            sleep(pause).await;
+        }
         if pace == Pace::Slow && next >= owed_end {
             // At random, so that these readers do not all come at once.
             let pause = TUNING.embedded.slow_read_pause.mul_f64(rand::random_range(0.8..1.0));
@@ -48,6 +53,14 @@ pub(super) async fn send_records(
             owed_end = service.control_bounds()?.end;
         }
     }
+}
+
+/// A worker has had most input as previews, and needs the log's word only when its epoch ends. Until then each message
+/// only takes its machine's time, and the leader's. Where a `commit` is quick, messages are cheap too.
+pub(super) fn input_pause(commit: Duration, epoch: Duration) -> Duration {
+    // A timer is late by half of its millisecond.
+    let pause = commit.min(epoch / 3).min(TUNING.replica.max_input_pause);
+    pause.saturating_sub(Duration::from_micros(500))
 }
 
 /// Anything that is damaged stays as it is, so that the reader reports it.
@@ -62,6 +75,15 @@ fn empty_pieces(frames: Bytes) -> Bytes {
         }
     }
     if copied == 0 { frames } else { [&emptied, &frames[copied..]].concat().into() }
+}
+
+#[test]
+fn input_is_gathered_only_where_commits_and_epochs_are_both_slow() {
+    let micros = |[commit, epoch]: [u64; 2]| {
+        input_pause(Duration::from_micros(commit), Duration::from_micros(epoch)).as_micros()
+    };
+    let cases = [[400, 14_000], [9000, 1200], [3500, 14_000], [9000, 6000], [500_000, 500_000]];
+    assert_eq!(cases.map(micros), [0, 0, 3000, 1500, 3500]);
 }
 
 #[test]

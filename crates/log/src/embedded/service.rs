@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -51,6 +52,11 @@ pub(super) trait Service: Send + Sync {
     fn cuts(&self) -> &Cuts;
 
     fn intake(&self) -> &Intake;
+
+    /// For how long a worker's input is [gathered](super::delivery::input_pause) after each message.
+    fn input_pause(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// It is cancelled when the run is over.
     fn end(&self) -> CancellationToken;

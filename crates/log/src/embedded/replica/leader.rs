@@ -1,7 +1,7 @@
 //! Serves clients for as long as this replica leads.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,6 +22,7 @@ use super::ledger::Ledger;
 use super::peers::PeerRequest;
 use super::{REPLICAS, Replica};
 use crate::embedded::cuts::Cuts;
+use crate::embedded::delivery::input_pause;
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::intake::Intake;
@@ -224,6 +225,13 @@ impl Service for Leader {
 
     fn intake(&self) -> &Intake {
         &self.intake
+    }
+
+    fn input_pause(&self) -> Duration {
+        input_pause(
+            self.replica.archive.journal.stages().recent_input_commit(),
+            self.cuts.interval(),
+        )
     }
 
     fn end(&self) -> CancellationToken {
