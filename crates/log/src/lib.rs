@@ -9,6 +9,7 @@ mod address;
 mod attachment;
 pub mod embedded;
 mod feed;
+mod flip;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod moving;

@@ -104,7 +104,9 @@ impl Addition for (Part, Offset) {
     }
 
     fn output(&mut self) -> Option<(&[Bytes], &mut Option<Copied>)> {
-        Some((&self.0.attachment, &mut self.0.copied))
+        let line = format!("XW {} {}\n", self.0.cut.epoch, crate::flip::micros());
+        eprint!("{line}");
+        crate::flip::at(self.0.cut.epoch, 0).then_some((&self.0.attachment, &mut self.0.copied))
     }
 }
 

@@ -149,11 +149,23 @@ impl Log for Client {
                 Ok(PartOutcome { receipt: Receipt::Refused, stored: Vec::new() })
             });
         }
+        let (epoch, bytes, began) = (part.cut.epoch, part.bytes(), crate::flip::micros());
         let outcome = self.parts.append((part, read));
         // The next epoch begins just now, and the runtime's thread would have to wait for a core.
-        self.parts.task.run_here();
-        self.server.copier.send_here();
-        outcome
+        if crate::flip::at(epoch, 2) {
+            self.parts.task.run_here();
+            if crate::flip::at(epoch, 5) {
+                self.server.copier.send_here();
+            }
+        }
+        let spent = crate::flip::micros() - began;
+        Box::pin(async move {
+            let outcome = outcome.await;
+            let stored = outcome.as_ref().map_or(0, |it| it.stored.len());
+            let line = format!("XH {epoch} {bytes} {began} {} {stored} {spent}\n", crate::flip::micros());
+            eprint!("{line}");
+            outcome
+        })
     }
 
     fn watch_space(&self) -> BoxStream<'static, SpaceReport> {

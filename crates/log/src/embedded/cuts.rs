@@ -85,6 +85,8 @@ pub(super) async fn add_part(
     read: Offset,
 ) -> Result<BoxFuture<'static, Result<PartOutcome, LogError>>, LogError> {
     let (Cuts { assembly, turn, last, .. }, view) = (service.cuts(), part.cut.view);
+    let (epoch, number, began) = (part.cut.epoch, part.number, crate::flip::micros());
+    crate::flip::set(epoch, true);
     let (mut receipt, has_whole) = {
         let mut assembly = assembly.lock();
         (Ok(assembly.put(part)), assembly.has_whole(view))
@@ -130,6 +132,8 @@ pub(super) async fn add_part(
         for append in appends {
             stored.push(append.await.map_err(LogError::unavailable)??);
         }
+        let line = format!("XL {epoch} {number} {began} {} {}\n", crate::flip::micros(), stored.len());
+        eprint!("{line}");
         receipt.map(|receipt| PartOutcome { receipt, stored })
     };
     Ok(outcome.boxed())

@@ -41,10 +41,10 @@ pub(super) async fn send_records(
         if pace != Pace::First {
             yield_now().await;
         }
-        let may_gather = is_input && frames.len() < TUNING.read_batch_bytes / 4;
+        let may_gather = is_input && crate::flip::on(1) && frames.len() < TUNING.read_batch_bytes / 4;
         outgoing.answer(Ok(if is_input { empty_pieces(frames) } else { frames })).await?;
         if let Some(pause) = may_gather.then(|| service.input_pause()).filter(|it| !it.is_zero()) {
-            sleep(pause).await;
+            sleep(if crate::flip::on(3) { 2 * pause } else { pause }).await;
         }
         if pace == Pace::Slow && next >= owed_end {
             // At random, so that these readers do not all come at once.

@@ -205,6 +205,9 @@ impl RaftNetworkV2<Types> for Peer {
 /// For how long input is gathered after a message to a follower, unless a cut comes first. A message costs the
 /// same with one record as with ten, and so do its sync, its answer and the messages to readers.
 fn spacing(commit: Duration) -> Duration {
+    if crate::flip::on(4) {
+        return Duration::from_micros(2500);
+    }
     // A timer is late by half of its millisecond.
     (commit / 3).min(Duration::from_millis(2)).saturating_sub(Duration::from_micros(500))
 }
