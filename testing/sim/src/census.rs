@@ -37,7 +37,7 @@ impl Traffic {
             }
             // A hub wakes its spokes once in each epoch, however many steps that has.
             Effect::Send(frame)
-                if frame.step.step <= 1 && frame.hop == Hop::ToHub && frame.from < frame.to => {}
+                if frame.step.step == 1 && frame.hop == Hop::ToHub && frame.from < frame.to => {}
             Effect::Send(_) => self.frames += 1,
             _ => {}
         }
