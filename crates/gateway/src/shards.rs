@@ -127,6 +127,7 @@ impl Shards {
             false => (2, TUNING.append.min_spacing),
         };
         let spacing = (self.usual_latency / parts).clamp(least, TUNING.append.max_spacing);
+        let spacing = if epochwright_cluster::flip::on(epochwright_cluster::flip::SPACING) { spacing.max(Duration::from_micros(2500)) } else { spacing };
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }

@@ -99,7 +99,8 @@ impl<F: Merge> Exchange<F> {
         let message_batches = message_batches.into_iter().filter(|(_, bytes)| !bytes.is_empty());
         let message_batches =
             message_batches.map(|(to, bytes)| MessageBatch { from, to, bytes }).collect();
-        if step.step == 1 && !follows_hand_out {
+        let direct = crate::flip::at(step.epoch, crate::flip::DIRECT);
+        if step.step == 1 && !follows_hand_out || step.step == 0 && !direct {
             // Spokes hear only from their hub, so this frame tells them that an epoch has begun.
             for &to in self.routes.senders(Hop::ToHub) {
                 let (hop, summary) = (Hop::ToHub, summary.clone());
@@ -108,14 +109,14 @@ impl<F: Merge> Exchange<F> {
                 send(wake_up);
             }
         }
-        let hop = if step.is_hand_out() { Hop::HandOut } else { Hop::ToHub };
+        let hop = if step.is_hand_out() && direct { Hop::HandOut } else { Hop::ToHub };
         self.forward(Waiting { step, hop, message_batches, summary }, &mut send);
     }
 
     /// Completes every hop but the last whose frames have all arrived, and forwards their batches.
     pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
-        while let Some(&Waiting { hop, .. }) = self.waiting.as_ref()
-            && let Some(next) = hop.next()
+        while let Some(&Waiting { hop, step, .. }) = self.waiting.as_ref()
+            && let Some(next) = hop.next().map(|it| if step.is_hand_out() { Hop::FromHub } else { it })
             && let Some(held) = self.receive(hop, mailbox)
         {
             self.forward(Waiting { hop: next, ..held }, &mut send);

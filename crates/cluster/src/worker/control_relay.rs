@@ -66,13 +66,13 @@ impl ControlRelay {
             return cx.keeper.hear(from, report, cx.now.elapsed);
         };
         let payload = Payload::Kept { view: cx.history.view_number(), from, report };
-        cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
+        cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload, can_wait: false }));
     }
 
-    pub(super) fn pass_on(&self, cx: &mut Context, offset: u64, bytes: &Bytes) {
+    pub(super) fn pass_on(&self, cx: &mut Context, offset: u64, bytes: &Bytes, can_wait: bool) {
         for &(to, incarnation) in &self.spokes {
             let payload = Payload::Control { offset, bytes: bytes.clone() };
-            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
+            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload, can_wait }));
         }
     }
 

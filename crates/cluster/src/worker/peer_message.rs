@@ -16,6 +16,8 @@ pub struct PeerMessage {
     /// follow another log.
     pub(super) incarnation: u64,
     pub(super) payload: Payload,
+    #[serde(skip)]
+    pub can_wait: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

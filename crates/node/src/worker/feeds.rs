@@ -62,8 +62,13 @@ impl Feeds {
         self.own.subscribe()
     }
 
-    pub(super) fn push(&self, output: FedOutput) {
-        self.own.send_modify(|feed| feed.push(output, ORIGIN.elapsed()));
+    pub(super) fn push(&self, output: FedOutput, me: u64) {
+        use epochwright_cluster::flip;
+        let is_due = !flip::on(flip::FEEDS) || (output.epoch + me) % 4 == 0 || output.writes.bytes() < 3000;
+        self.own.send_if_modified(|feed| {
+            feed.push(output, ORIGIN.elapsed());
+            is_due
+        });
     }
 
     pub(super) fn expire(&self) {
@@ -198,8 +203,12 @@ pub(super) async fn serve(socket: Link, mut feed: watch::Receiver<Feed>) -> io::
     loop {
         let output = feed.borrow_and_update().next(&mut subscription);
         match output {
-            Some(output) => write(&mut socket, &subscription.message(&output)).await?,
-            None => match timeout(Handshake::KEEPALIVE, feed.changed()).await {
+            Some(output) => {
+                let body = subscription.message(&output);
+                socket.write_u64(body.len() as u64).await?;
+                socket.write_all(&body).await?;
+            }
+            None => match { socket.flush().await?; timeout(Handshake::KEEPALIVE, feed.changed()).await } {
                 Ok(changed) => changed.map_err(io::Error::other)?,
                 Err(_) => write(&mut socket, &[]).await?,
             },

@@ -23,6 +23,9 @@ const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// The byte after the length gives the kind of message.
 const FRAME: u8 = 0;
 const NOTE: u8 = 1;
+const PACKED: u8 = 2;
+use epochwright_cluster::flip;
+thread_local! { static Z: std::cell::RefCell<(zstd::bulk::Compressor<'static>, zstd::bulk::Decompressor<'static>)> = std::cell::RefCell::new((zstd::bulk::Compressor::new(-1).unwrap(), zstd::bulk::Decompressor::new().unwrap())); }
 
 pub(super) struct Link {
     connection: Connection,
@@ -48,7 +51,20 @@ impl Link {
 
     pub(super) fn send(&mut self, frame: &PeerFrame) -> io::Result<()> {
         let is_queued = !self.outbound.pieces.is_empty();
-        self.outbound.push(frame);
+        let bytes: usize = frame.message_batches.iter().map(|it| it.bytes.len()).sum();
+        if self.shared().is_none() && (4000..1 << 20).contains(&bytes) && flip::at(frame.step.epoch, flip::COMPRESS) {
+            let mut plain = Vec::with_capacity(bytes + 4000);
+            frame.encode(&mut plain);
+            if let Some(dir) = std::env::var_os("DUMP") && frame.step.epoch % 64 == 0 {
+                std::fs::write(format!("{}/{}-{}-{}-{}", dir.display(), frame.step.step, frame.step.epoch, frame.from, frame.to), &plain).unwrap();
+            }
+            let packed = Z.with_borrow_mut(|z| z.0.compress(&plain).unwrap());
+            let body = [&[PACKED][..], &(plain.len() as u32).to_be_bytes(), &packed].concat();
+            let length = ((body.len() + CHECKSUM_BYTES) as u64).to_be_bytes();
+            self.outbound.pieces.push_back([&length[..], &body, &crc32_iscsi(&body).to_be_bytes()].concat().into());
+        } else {
+            self.outbound.push(frame);
+        }
         if is_queued {
             return self.flush();
         }
@@ -58,7 +74,13 @@ impl Link {
     }
 
     pub(super) fn tell(&mut self, note: &PeerMessage) -> io::Result<()> {
+        let is_queued = !self.outbound.pieces.is_empty();
         self.outbound.push_note(note);
+        if !is_queued && note.can_wait && flip::on(flip::LAZY) {
+            self.write()?;
+            self.shared().inspect(|shared| shared.announce(200));
+            return Ok(());
+        }
         self.flush()
     }
 
@@ -167,6 +189,11 @@ fn decode(message: &Bytes) -> Result<Event, Malformed> {
     };
     match message.first() {
         Some(&FRAME) => PeerFrame::decode(&message.slice(1..)).map(Event::Frame),
+        Some(&PACKED) => {
+            let length = (&message[1..]).get_u32() as usize;
+            let plain = Z.with_borrow_mut(|z| z.1.decompress(&message[5..], length).unwrap());
+            PeerFrame::decode(&plain.into()).map(Event::Frame)
+        }
         Some(&NOTE) => PeerMessage::decode(&message[1..]).map(Event::PeerMessage),
         _ => Err(Malformed("message from a peer")),
     }
