@@ -11,6 +11,7 @@ pub const SPIN: u32 = 4;
 pub const SLICE: u32 = 5;
 pub const PIN: u32 = 6;
 pub const LAZY: u32 = 7;
+pub const LATE_FEEDS: u32 = 8;
 
 pub static EPOCH: AtomicU64 = AtomicU64::new(0);
 fn mask(name: &str, default: u64) -> u64 {

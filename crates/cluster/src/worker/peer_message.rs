@@ -44,6 +44,10 @@ pub(crate) struct Report {
 }
 
 impl PeerMessage {
+    pub fn is_control(&self) -> bool {
+        matches!(self.payload, Payload::Control { .. })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }
