@@ -11,6 +11,7 @@ pub(crate) struct Tuning {
     pub(crate) guard: GuardTuning,
     pub(crate) helpers: HelpersTuning,
     pub(crate) interrupts: InterruptsTuning,
+    pub(crate) cores: CoresTuning,
     pub(crate) store: StoreTuning,
     pub(crate) pacing: PacingTuning,
     pub(crate) remote: RemoteTuning,
@@ -283,6 +284,14 @@ pub(crate) struct InterruptsTuning {
     pub(crate) threshold: (f64, f64),
     /// At most one CPU in this many is avoided. A small machine has none to spare.
     pub(crate) avoid_one_in: usize,
+}
+
+/// For an engine that has CPUs of its own.
+pub(crate) struct CoresTuning {
+    /// It is shorter than other threads' slices, and about as long as a step's work.
+    pub(crate) time_slice: Duration,
+    /// How long a hub looks for its spokes' frames before it sleeps. They usually finish within this time of it.
+    pub(crate) hub_spin: Duration,
 }
 
 /// A worker's use of the snapshot store.
@@ -646,6 +655,10 @@ pub(crate) const TUNING: Tuning = Tuning {
         decay: 0.9,
         threshold: (4.0, 10.0),
         avoid_one_in: 16,
+    },
+    cores: CoresTuning {
+        time_slice: Duration::from_millis(1),
+        hub_spin: Duration::from_micros(600),
     },
     store: StoreTuning {
         threads: 2,

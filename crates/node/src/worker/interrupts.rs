@@ -4,25 +4,35 @@
 //! at a third of its speed. Unless the kernel was built to account for interrupt time, its
 //! scheduler does not notice and leaves the thread there. One slow engine delays all the others.
 
+use std::sync::Arc;
 use std::{fs, io, thread};
 
-use nix::sched::{sched_getaffinity, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::{Pid, getpid, gettid};
+use parking_lot::Mutex;
 
 use crate::tuning::TUNING;
 
 /// A CPU's number, and the clock ticks that it has spent on interrupts.
 type Ticks = (usize, f64);
 
-/// Manages the calling thread's affinity from now on, within the CPUs that its process may use.
-pub(super) fn avoid() {
+/// Manages the calling thread's affinity from now on, within the CPUs that its process may use. Returns the CPUs
+/// that it leaves the thread, and keeps that list up to date.
+pub(super) fn avoid() -> Arc<Mutex<Vec<usize>>> {
     let engine = gettid();
+    let usable = Arc::new(Mutex::new(sched_getaffinity(engine).map_or(vec![], |it| listed(&it))));
+    let kept = Arc::clone(&usable);
     let give_up = |error: io::Error| tracing::debug!(%error, "cannot set the engine's affinity, so it may run on any CPU");
-    let work = move || steer(engine).unwrap_or_else(give_up);
+    let work = move || steer(engine, &kept).unwrap_or_else(give_up);
     thread::Builder::new().name("interrupts".into()).spawn(work).map_or_else(give_up, drop);
+    usable
 }
 
-fn steer(engine: Pid) -> io::Result<()> {
+pub(super) fn listed(cpus: &CpuSet) -> Vec<usize> {
+    (0..CpuSet::count()).filter(|cpu| cpus.is_set(*cpu) == Ok(true)).collect()
+}
+
+fn steer(engine: Pid, usable: &Mutex<Vec<usize>>) -> io::Result<()> {
     let read = || fs::read_to_string("/proc/stat").map(|stat| parse(&stat));
     let (mut before, mut recent, mut avoided) = (read()?, Vec::new(), Vec::new());
     loop {
@@ -38,8 +48,10 @@ fn steer(engine: Pid) -> io::Result<()> {
 
         let is_allowed = |(cpu, _): &&Ticks| allowed.is_set(*cpu) == Ok(true);
         let overloaded = overloaded(recent.iter().filter(is_allowed).copied().collect());
+        overloaded.iter().try_for_each(|cpu| allowed.unset(*cpu))?;
+        let left = listed(&allowed);
+        *usable.lock() = left;
         if overloaded != avoided {
-            overloaded.iter().try_for_each(|cpu| allowed.unset(*cpu))?;
             sched_setaffinity(engine, &allowed)?;
             avoided = overloaded;
         }
