@@ -267,7 +267,7 @@ impl InFlight {
             self.metrics.appended_bytes.inc_by(record.bytes() as u64);
             (taker.unwrap_or(reader), record.finish())
         }));
-        self.shards.begin(shard, numbers, now);
+        self.shards.begin(shard, numbers, records.len(), now);
         self.metrics.appended_calls.inc_by(requests as u64);
         Some((shard, records))
     }

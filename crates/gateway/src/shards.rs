@@ -11,7 +11,8 @@
 //! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
 //! Such a log also shares one fsync among all waiting appends. So they are spaced only enough that
 //! some shard is always idle. While all are healthy, an append is only made in that shard's name, and its calls are
-//! [divided](crate::routing) among several.
+//! [divided](crate::routing) among several. Each record wakes its reader twice and costs the log's leader some messages,
+//! so more records are followed by a longer pause.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,9 @@ use epochwright_engine::Epoch;
 use epochwright_log::Offset;
 
 use crate::tuning::TUNING;
+
+/// An append with more records than this is followed by no longer a pause, since calls wait for half of it.
+const SPACED_RECORDS: usize = 5;
 
 /// Where a record is in the log, and when it was appended.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +90,8 @@ pub(crate) struct Shards {
     newest_success: Instant,
     turn: usize,
     last_append: Instant,
+    /// How many records that had.
+    last_records: usize,
     usual_latency: Duration,
     epoch: Epoch,
 }
@@ -109,6 +115,7 @@ impl Shards {
             newest_success: now,
             turn,
             last_append: now,
+            last_records: 1,
             usual_latency: Duration::ZERO,
             epoch: 0,
         }
@@ -121,9 +128,11 @@ impl Shards {
     /// The earliest time at which a record that is not full may be appended, if that is in the
     /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
+        let for_records =
+            TUNING.append.record_spacing * self.last_records.min(SPACED_RECORDS) as u32;
         let (parts, least) = match self.has_one_queue {
             // Leave a quarter of the shards idle, for the appends that take longer than usual.
-            true => ((self.count() as u32 * 3 / 4).max(2), TUNING.append.min_shared_spacing),
+            true => ((self.count() as u32 * 3 / 4).max(2), for_records),
             false => (2, TUNING.append.min_spacing),
         };
         let spacing = (self.usual_latency / parts).clamp(least, TUNING.append.max_spacing);
@@ -140,11 +149,17 @@ impl Shards {
         in_turn.find(|index| ready(&self.shards[*index])).map(|index| index as u16)
     }
 
-    pub(crate) fn begin(&mut self, shard: u16, submissions: Vec<u64>, now: Instant) {
+    pub(crate) fn begin(
+        &mut self,
+        shard: u16,
+        submissions: Vec<u64>,
+        records: usize,
+        now: Instant,
+    ) {
         let index = usize::from(shard);
         self.shards[index].append = Some(Append { submissions, began: now, stalled: false });
         self.turn = (index + 1) % self.shards.len();
-        self.last_append = now;
+        (self.last_append, self.last_records) = (now, records);
     }
 
     /// Whether an append may have a record for every shard. Each would otherwise cost an fsync, or be
@@ -272,8 +287,8 @@ mod tests {
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
         let mut shards = Shards::new(2, true, 0, start);
-        shards.begin(0, vec![1], at(1));
-        shards.begin(1, vec![2], at(2));
+        shards.begin(0, vec![1], 1, at(1));
+        shards.begin(1, vec![2], 1, at(2));
         assert!(shards.newly_stalled(at(2000)).is_empty());
         shards.finish(1, Some(&[(1, 0)]), at(2000));
         assert_eq!(shards.earliest_for_preview(1, at(2000)), None);
@@ -298,7 +313,7 @@ mod tests {
                 match shards.choose(now) {
                     _ if shards.spaced_until(now).is_some() => {}
                     Some(shard) => {
-                        shards.begin(shard, Vec::new(), now);
+                        shards.begin(shard, Vec::new(), 1, now);
                         appends.push_back((shard, now + Duration::from_millis(12)));
                         left += u32::from(is_measured);
                     }
@@ -315,11 +330,11 @@ mod tests {
         let now = Instant::now();
         let mut shards = Shards::new(2, false, 0, now);
         assert_eq!(shards.earliest_for_preview(0, now), None);
-        shards.begin(0, Vec::new(), now);
+        shards.begin(0, Vec::new(), 1, now);
         shards.finish(0, Some(&[(0, 6)]), now);
         assert_eq!(shards.earliest_for_preview(0, now), Some(7));
 
-        shards.begin(1, Vec::new(), now);
+        shards.begin(1, Vec::new(), 1, now);
         let stalled = now + TUNING.append.min_stall;
         shards.newly_stalled(stalled);
         assert_eq!(shards.earliest_for_preview(0, stalled), None);

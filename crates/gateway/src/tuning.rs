@@ -207,8 +207,8 @@ pub(crate) struct AppendTuning {
     pub(crate) record_bytes: usize,
     /// The least time between appends while one is in flight, because each costs the log an fsync.
     pub(crate) min_spacing: Duration,
-    /// The same for a log whose appends share their fsyncs. Each still costs some messages.
-    pub(crate) min_shared_spacing: Duration,
+    /// The same for a log whose appends share their fsyncs, for each record of the last append.
+    pub(crate) record_spacing: Duration,
     /// The most time between them, which bounds the latency that spacing adds.
     pub(crate) max_spacing: Duration,
     /// An append has stalled when it has taken this many times the usual latency. Its calls then go
@@ -408,7 +408,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         submission_time: Duration::from_millis(20),
         record_bytes: 64 << 10,
         min_spacing: Duration::from_millis(2),
-        min_shared_spacing: Duration::from_micros(500),
+        record_spacing: Duration::from_micros(600),
         max_spacing: Duration::from_millis(6),
         stall_factor: 4,
         min_stall: Duration::from_millis(50),

@@ -57,6 +57,25 @@ fn each_call_goes_to_a_reader_on_its_roots_machine() {
 }
 
 #[test]
+fn an_append_with_more_records_is_followed_by_a_longer_pause_unless_it_ends() {
+    for (machines, spacings) in [(2, 2), (4, 4), (SHARDS, 5)] {
+        let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+        let mut in_flight = following(&view(machines), start);
+        let mut append = |now| {
+            submit_calls(&mut in_flight, &client, now);
+            in_flight.next_append(now).map(|(own, _)| own)
+        };
+        let due = start + TUNING.append.record_spacing * spacings;
+        let appends = [start, due - Duration::from_micros(1), due, due].map(&mut append);
+        assert_eq!(appends.map(|it| it.is_some()), [true, false, true, false]);
+        for own in appends.into_iter().flatten() {
+            in_flight.finish_append(own, Some(&[(own, 0)]), due);
+        }
+        assert!(in_flight.next_append(due).is_some());
+    }
+}
+
+#[test]
 fn an_append_stays_whole_if_some_machine_has_no_reader() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = following(&view(4 * SHARDS + 1), now);
