@@ -14,6 +14,7 @@
 mod control;
 pub mod coordinator;
 mod exchange;
+pub mod flip;
 mod health;
 mod held_replies;
 mod messages;

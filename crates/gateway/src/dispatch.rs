@@ -134,6 +134,7 @@ fn release(held: &mut Held, control: &mut watch::Receiver<ControlLog>, in_flight
     let (now, control) = (Instant::now(), control.borrow_and_update());
     if let Some(cut) = control.last_cut() {
         in_flight.timer.cut_read(cut.epoch, now);
+        epochwright_cluster::flip::set(cut.epoch + 2);
     }
     let frames = held.release(&control);
     drop(control);

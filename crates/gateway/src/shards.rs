@@ -130,6 +130,8 @@ impl Shards {
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
         let for_records =
             TUNING.append.record_spacing * self.last_records.min(SPACED_RECORDS) as u32;
+        use epochwright_cluster::flip;
+        let for_records = if flip::on(flip::ALL) { for_records * (1 + u32::from(flip::on(flip::WIDE))) } else { Duration::from_micros(500) };
         let (parts, least) = match self.has_one_queue {
             // Leave a quarter of the shards idle, for the appends that take longer than usual.
             true => ((self.count() as u32 * 3 / 4).max(2), for_records),

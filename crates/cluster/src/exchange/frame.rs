@@ -33,12 +33,13 @@ pub enum Hop {
     Row,
     Column,
     FromHub,
+    /// The only hop of a hand-out.
+    HandOut,
 }
 
 impl Hop {
-    pub(super) fn next(self, step: StepId) -> Option<Self> {
-        let next = [Self::Row, Self::Column, Self::FromHub].get(self as usize).copied();
-        next.map(|next| if step.is_hand_out() { Self::FromHub } else { next })
+    pub(super) fn next(self) -> Option<Self> {
+        [Self::Row, Self::Column, Self::FromHub].get(self as usize).copied()
     }
 }
 

@@ -11,8 +11,8 @@
 //! - A peer can therefore lack only frames of the last two steps. Those are kept, and sent again
 //!   when a link comes back. The [`Mailbox`] ignores duplicates.
 //!
-//! A *hand-out* takes only the first hop and the last, so it stays within each machine. It is no barrier, and does
-//! not count among those two steps.
+//! A *hand-out* is one hop within each machine, from the workers that read input straight to the others. It is no
+//! barrier, has no summary, and does not count among those two steps.
 //!
 //! Nothing here times out. Each worker reports its [`Wait`], and the coordinators remove a peer that
 //! holds up the others.
@@ -89,8 +89,8 @@ impl<F: Merge> Exchange<F> {
         self.sent.retain(|frame| frame.step >= self.last_barrier);
         let follows_hand_out = self.position.is_some_and(|(last, _)| last.is_hand_out());
         if step.is_hand_out() {
-            let is_near = |(to, _): &PeerBatch| self.routes.shares_hub(*to);
-            assert!(message_batches.iter().all(is_near), "a hand-out would leave its machine");
+            let is_near = |(to, _): &PeerBatch| self.routes.hands_out_to(*to);
+            assert!(message_batches.iter().all(is_near), "a hand-out would not reach a call's root");
         } else {
             self.last_barrier = step;
         }
@@ -99,7 +99,8 @@ impl<F: Merge> Exchange<F> {
         let message_batches = message_batches.into_iter().filter(|(_, bytes)| !bytes.is_empty());
         let message_batches =
             message_batches.map(|(to, bytes)| MessageBatch { from, to, bytes }).collect();
-        if step.step <= 1 && !follows_hand_out {
+        let direct = crate::flip::at(step.epoch, crate::flip::DIRECT);
+        if step.step == 1 && !follows_hand_out || step.step == 0 && !direct {
             // Spokes hear only from their hub, so this frame tells them that an epoch has begun.
             for &to in self.routes.senders(Hop::ToHub) {
                 let (hop, summary) = (Hop::ToHub, summary.clone());
@@ -108,13 +109,14 @@ impl<F: Merge> Exchange<F> {
                 send(wake_up);
             }
         }
-        self.forward(Waiting { step, hop: Hop::ToHub, message_batches, summary }, &mut send);
+        let hop = if step.is_hand_out() && direct { Hop::HandOut } else { Hop::ToHub };
+        self.forward(Waiting { step, hop, message_batches, summary }, &mut send);
     }
 
     /// Completes every hop but the last whose frames have all arrived, and forwards their batches.
     pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
-        while let Some(&Waiting { step, hop, .. }) = self.waiting.as_ref()
-            && let Some(next) = hop.next(step)
+        while let Some(&Waiting { hop, step, .. }) = self.waiting.as_ref()
+            && let Some(next) = hop.next().map(|it| if step.is_hand_out() { Hop::FromHub } else { it })
             && let Some(held) = self.receive(hop, mailbox)
         {
             self.forward(Waiting { hop: next, ..held }, &mut send);
@@ -123,7 +125,8 @@ impl<F: Merge> Exchange<F> {
 
     /// Completes the step, once the last hop's frames have arrived.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
-        let held = self.receive(Hop::FromHub, mailbox)?;
+        let last = self.waiting.as_ref().map(|it| it.hop).filter(|hop| hop.next().is_none())?;
+        let held = self.receive(last, mailbox)?;
         let mut message_batches =
             Vec::from_iter(held.message_batches.into_iter().map(|it| (it.from, it.bytes)));
         message_batches.sort_unstable_by_key(|(from, _)| *from);
@@ -168,6 +171,7 @@ impl<F: Merge> Exchange<F> {
             match hop {
                 // The hub has already merged this worker's summary.
                 Hop::FromHub => held.summary = frame.summary,
+                Hop::HandOut => {}
                 _ => Arc::make_mut(&mut held.summary).merge(&frame.summary),
             }
             held.message_batches.extend(frame.message_batches);

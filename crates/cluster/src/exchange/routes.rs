@@ -32,8 +32,8 @@ pub struct Routes {
     grid: Grid,
     has_network: bool,
     /// By hop, and in ascending order.
-    receivers: [Vec<WorkerIndex>; 4],
-    senders: [Vec<WorkerIndex>; 4],
+    receivers: [Vec<WorkerIndex>; 5],
+    senders: [Vec<WorkerIndex>; 5],
 }
 
 /// The members whose reports make up one part of each cut. The first of them sends it to the log.
@@ -94,17 +94,39 @@ impl Routes {
             let row_out = others(&|other| grid.relay(here, other) == other);
             let row_in = others(&|other| grid.relay(other, here) == here);
             let column = others(&|other| other % columns == here % columns);
-            ([vec![], row_out, column.clone(), spokes.clone()], [spokes, row_in, column, vec![]])
+            let receivers = [vec![], row_out, column.clone(), spokes.clone(), vec![]];
+            (receivers, [spokes, row_in, column, vec![], vec![]])
         } else {
             let hub = || vec![hubs[here]];
-            ([hub(), vec![], vec![], vec![]], [vec![], vec![], vec![], hub()])
+            ([hub(), vec![], vec![], vec![], vec![]], [vec![], vec![], vec![], hub(), vec![]])
         };
         Self { me, hub_of, hubs, grid, has_network, receivers, senders }
     }
 
-    /// All that this worker sends to or hears from, in order. The relation is symmetric.
+    /// Adds the hop of hand-outs, in which the workers that read input send to all others of their hub.
+    ///
+    /// The hub also exchanges a frame with each spoke. Its own tells a spoke that the epoch has begun. Theirs come
+    /// behind their reports of the epoch before, so the hub sends its part of that cut before it runs any calls.
+    pub(crate) fn with_readers(mut self, reads: impl Fn(WorkerIndex) -> bool) -> Self {
+        let (me, hub) = (self.me, self.hub());
+        let sends = |from, to| from == hub || to == hub || reads(from);
+        let receivers = self.group().filter(|other| sends(me, *other)).collect();
+        let senders = self.group().filter(|other| sends(*other, me)).collect();
+        self.receivers[Hop::HandOut as usize] = receivers;
+        self.senders[Hop::HandOut as usize] = senders;
+        self
+    }
+
+    /// The other workers that have its hub, in order.
+    pub(crate) fn group(&self) -> impl Iterator<Item = WorkerIndex> {
+        let all = self.hub()..self.hub_of.len() as WorkerIndex;
+        all.take_while(|it| self.shares_hub(*it)).filter(|it| *it != self.me)
+    }
+
+    /// All that this worker sends to or hears from in a step, in order. The relation is symmetric.
     pub fn neighbours(&self) -> Vec<WorkerIndex> {
-        let mut all = [self.receivers.concat(), self.senders.concat()].concat();
+        let in_steps = ..Hop::HandOut as usize;
+        let mut all = [self.receivers[in_steps].concat(), self.senders[in_steps].concat()].concat();
         all.sort_unstable();
         all.dedup();
         all
@@ -115,7 +137,11 @@ impl Routes {
         self.hubs[self.hub_of[usize::from(self.me)]]
     }
 
-    /// Whether a hand-out reaches that worker from this one.
+    pub(super) fn hands_out_to(&self, worker: WorkerIndex) -> bool {
+        worker == self.me || self.receivers(Hop::HandOut).contains(&worker)
+    }
+
+    /// Whether a hand-out can reach that worker from a reader here.
     pub(crate) fn shares_hub(&self, worker: WorkerIndex) -> bool {
         self.hub_of[usize::from(worker)] == self.hub_of[usize::from(self.me)]
     }
@@ -175,7 +201,7 @@ impl Routes {
             Hop::ToHub => self.hubs[here],
             Hop::Row => self.hubs[self.grid.relay(here, there)],
             Hop::Column => self.hubs[there],
-            Hop::FromHub => to,
+            Hop::FromHub | Hop::HandOut => to,
         }
     }
 }

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::rngs::StdRng;
@@ -29,6 +31,11 @@ fn machines(workers: u16, most: usize, random: &mut StdRng) -> Vec<usize> {
     (0..).flat_map(spokes).take(workers.into()).collect()
 }
 
+/// Some machines have several readers, and some none.
+fn reads(worker: WorkerIndex) -> bool {
+    worker % 5 == 3
+}
+
 struct Peer {
     exchange: Exchange<Merged>,
     mailbox: Mailbox<Merged>,
@@ -41,18 +48,19 @@ impl Peer {
         StepId { view: 1, epoch, step }
     }
 
-    /// The workers that it exchanges messages with in this step.
-    fn partners(&self) -> Vec<WorkerIndex> {
-        let routes = &self.exchange.routes;
-        let is_partner = |it: &_| !self.step_id().is_hand_out() || routes.shares_hub(*it);
-        (0..routes.workers()).filter(is_partner).collect()
+    /// The messages of this step between this worker and another.
+    fn message_batch(&self, from: WorkerIndex, to: WorkerIndex) -> Option<Bytes> {
+        let is_near = [from, to].iter().all(|it| self.exchange.routes.shares_hub(*it));
+        let is_sent = !self.step_id().is_hand_out() || from == to || is_near && reads(from);
+        is_sent.then(|| message_batch(self.step, from, to))
     }
 
     fn begin_next(&mut self, wire: &mut Vec<Frame<Merged>>) {
         self.step += 1;
         if self.step <= STEPS {
-            let (me, all) = (self.exchange.routes.me(), self.partners().into_iter());
-            let message_batches = all.map(|to| (to, message_batch(self.step, me, to))).collect();
+            let (me, all) = (self.exchange.routes.me(), 0..self.exchange.routes.workers());
+            let message_batches =
+                all.filter_map(|to| Some((to, self.message_batch(me, to)?))).collect();
             let step = self.step_id();
             self.exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
         }
@@ -65,13 +73,14 @@ impl Peer {
         loop {
             self.exchange.relay(&mut self.mailbox, |frame| wire.push(frame));
             let Some(mut got) = self.exchange.deliver(&mut self.mailbox) else { return };
-            let (me, all) = (self.exchange.routes.me(), self.partners().into_iter());
+            let (me, all) = (self.exchange.routes.me(), 0..self.exchange.routes.workers());
             got.summary.sort_unstable();
-            assert_eq!(got.summary, Vec::from_iter(all.clone()));
+            let merged = all.clone().filter(|it| *it == me || !self.step_id().is_hand_out());
+            assert_eq!(got.summary, Vec::from_iter(merged));
             assert_eq!(
                 got.message_batches,
                 Vec::from_iter(
-                    all.map(|from| (from, message_batch(self.step, from, me)))
+                    all.filter_map(|from| Some((from, self.message_batch(from, me)?)))
                         .filter(|it| !it.1.is_empty())
                 )
             );
@@ -94,7 +103,7 @@ proptest! {
         let mut random = StdRng::seed_from_u64(seed);
         let machines = machines(workers, most, &mut random);
         let mut peers = Vec::from_iter((0..workers).map(|me| Peer {
-            exchange: Exchange::new(Routes::new(&machines, me)),
+            exchange: Exchange::new(Routes::new(&machines, me).with_readers(reads)),
             mailbox: Mailbox::default(),
             step: 0,
         }));
@@ -148,6 +157,27 @@ proptest! {
     fn decoding_survives_any_bytes(bytes: Vec<u8>) {
         let _ = Frame::<Merged>::decode(&bytes.into());
     }
+}
+
+#[test]
+fn a_spoke_has_its_calls_after_one_hop_and_waits_for_no_other_spoke_but_the_reader() {
+    let (machines, step) = ([0, 0, 0, 0, 1], StepId { view: 0, epoch: 1, step: StepId::HAND_OUT });
+    let (mut mailboxes, mut exchanges) = (Vec::new(), BTreeMap::new());
+    mailboxes.resize_with(machines.len(), Mailbox::default);
+    let mut begin = |me, message_batches| {
+        let mut exchange = Exchange::new(Routes::new(&machines, me).with_readers(reads));
+        let send = |frame: Frame<Merged>| mailboxes[usize::from(frame.to)].put(frame);
+        exchange.begin_step(step, message_batches, vec![], send);
+        exchanges.insert(me, exchange);
+        let done = exchanges.iter_mut().filter_map(|(worker, exchange)| {
+            Some((*worker, exchange.deliver(&mut mailboxes[usize::from(*worker)])?.message_batches))
+        });
+        Vec::from_iter(done)
+    };
+    let calls = Bytes::from_static(b"calls");
+    assert_eq!([begin(0, vec![]), begin(1, vec![])], [[], []]);
+    assert_eq!(begin(3, vec![(1, calls.clone())]), [(1, vec![(3, calls)]), (3, vec![])]);
+    assert_eq!(begin(2, vec![]), [(0, vec![]), (2, vec![])]);
 }
 
 #[test]

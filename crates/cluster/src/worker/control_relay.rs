@@ -48,8 +48,10 @@ impl ControlRelay {
         self.spokes = routes.spokes().iter().copied().map(place).collect();
         self.toward_first = home.index_of(everyone[0]).and_then(|it| routes.toward(it)).map(place);
         let in_steps = cx.history.view().and_then(|it| Some(Routes::of(it, it.index_of(me)?)));
-        let mut peers = BTreeSet::from_iter(in_steps.iter().flat_map(Routes::neighbours));
-        peers.extend(routes.neighbours().into_iter().map(|it| place(it).0));
+        // Any worker may be a reader, and so hand out calls.
+        let linked = |it: &Routes| Vec::from_iter(it.group().chain(it.neighbours()));
+        let mut peers = BTreeSet::from_iter(in_steps.iter().flat_map(linked));
+        peers.extend(linked(&routes).into_iter().map(|it| place(it).0));
         let peers = peers.into_iter().map(|it| (it, everyone[usize::from(it)].clone()));
         cx.effects.push_back(Effect::Link(peers.collect()));
     }
@@ -64,13 +66,13 @@ impl ControlRelay {
             return cx.keeper.hear(from, report, cx.now.elapsed);
         };
         let payload = Payload::Kept { view: cx.history.view_number(), from, report };
-        cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
+        cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload, can_wait: false }));
     }
 
-    pub(super) fn pass_on(&self, cx: &mut Context, offset: u64, bytes: &Bytes) {
+    pub(super) fn pass_on(&self, cx: &mut Context, offset: u64, bytes: &Bytes, can_wait: bool) {
         for &(to, incarnation) in &self.spokes {
             let payload = Payload::Control { offset, bytes: bytes.clone() };
-            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
+            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload, can_wait }));
         }
     }
 

@@ -16,6 +16,8 @@ pub struct PeerMessage {
     /// follow another log.
     pub(super) incarnation: u64,
     pub(super) payload: Payload,
+    #[serde(skip)]
+    pub can_wait: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +44,10 @@ pub(crate) struct Report {
 }
 
 impl PeerMessage {
+    pub fn is_control(&self) -> bool {
+        matches!(self.payload, Payload::Control { .. })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }

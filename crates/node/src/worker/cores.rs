@@ -96,7 +96,7 @@ fn keep_to(cpus: &[usize]) -> bool {
 
 /// Zero is the kernel's default. It does nothing on an older kernel, or to a thread with a special policy.
 #[allow(unsafe_code, reason = "no crate wraps these calls")]
-fn set_time_slice(slice: Duration) {
+pub(super) fn set_time_slice(slice: Duration) {
     let size = size_of::<libc::sched_attr>();
     // SAFETY: The attributes are plain numbers, and both calls touch only their `size` bytes.
     unsafe {

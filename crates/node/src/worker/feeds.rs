@@ -36,6 +36,7 @@ pub(super) struct Feeds {
     milestone: (ViewNumber, Epoch),
     /// More is likely to come, so the worker should wake for it. Otherwise a cut will wake it.
     is_active: bool,
+    is_held: bool,
     buffer: Box<[u8]>,
 }
 
@@ -55,15 +56,27 @@ impl Feeds {
         let own = watch::Sender::new(Feed::new(settings.unconfirmed_bytes));
         let buffer = vec![0; TUNING.network.feed_buffer_bytes].into();
         let (followed, due, milestone, is_active) = Default::default();
-        Self { own, links, inbox, followed, due, milestone, is_active, buffer }
+        Self { own, links, inbox, followed, due, milestone, is_active, is_held: false, buffer }
     }
 
     pub(super) fn own(&self) -> watch::Receiver<Feed> {
         self.own.subscribe()
     }
 
-    pub(super) fn push(&self, output: FedOutput) {
-        self.own.send_modify(|feed| feed.push(output, ORIGIN.elapsed()));
+    pub(super) fn push(&mut self, output: FedOutput) {
+        use epochwright_cluster::flip;
+        let is_due = true;
+        self.is_held |= is_due && flip::on(flip::LATE_FEEDS);
+        self.own.send_if_modified(|feed| {
+            feed.push(output, ORIGIN.elapsed());
+            is_due && !self.is_held
+        });
+    }
+
+    pub(super) fn release(&mut self) {
+        if std::mem::take(&mut self.is_held) {
+            self.own.send_modify(|_| {});
+        }
     }
 
     pub(super) fn expire(&self) {
@@ -198,8 +211,12 @@ pub(super) async fn serve(socket: Link, mut feed: watch::Receiver<Feed>) -> io::
     loop {
         let output = feed.borrow_and_update().next(&mut subscription);
         match output {
-            Some(output) => write(&mut socket, &subscription.message(&output)).await?,
-            None => match timeout(Handshake::KEEPALIVE, feed.changed()).await {
+            Some(output) => {
+                let body = subscription.message(&output);
+                socket.write_u64(body.len() as u64).await?;
+                socket.write_all(&body).await?;
+            }
+            None => match { socket.flush().await?; timeout(Handshake::KEEPALIVE, feed.changed()).await } {
                 Ok(changed) => changed.map_err(io::Error::other)?,
                 Err(_) => write(&mut socket, &[]).await?,
             },

@@ -94,7 +94,7 @@ impl ReplyRoute {
         match self.hub {
             Some((to, incarnation)) => {
                 let payload = Payload::Replies { attempt, frames: gathered, taken };
-                cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
+                cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload, can_wait: true }));
             }
             None => self.gather(cx, attempt, gathered, taken),
         }

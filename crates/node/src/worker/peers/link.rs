@@ -58,7 +58,14 @@ impl Link {
     }
 
     pub(super) fn tell(&mut self, note: &PeerMessage) -> io::Result<()> {
+        use epochwright_cluster::flip;
+        let is_queued = !self.outbound.pieces.is_empty();
         self.outbound.push_note(note);
+        if !is_queued && note.can_wait && note.is_control() && flip::on(flip::LAZY) {
+            self.write()?;
+            self.shared().inspect(|shared| shared.announce(200));
+            return Ok(());
+        }
         self.flush()
     }
 

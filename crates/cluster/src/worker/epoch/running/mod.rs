@@ -226,8 +226,9 @@ impl Running {
             part_writer.add_reports(reports);
         } else if let Some(to) = self.membership.toward_first {
             let incarnation = view.members[usize::from(to)].incarnation;
+            let can_wait = self.membership.is_between_epochs() && self.opening.is_skipped() && view.members[0].machine() != view.members[view.members.len() - 1].machine();
             let payload = Payload::Reports { view: view.number, reports };
-            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
+            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload, can_wait }));
         }
     }
 
