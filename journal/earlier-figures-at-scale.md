@@ -652,3 +652,37 @@ The third run met [a bug](whole-sale.md#a-machine-that-dies-in-parts) that commi
 **Offered 1,000,000 calls a second** for 10 s, the cluster answered 975,000 a second. The p50 was 242 ms and the p99 **436**, where the target is 100. 84,000 calls got `retry` first. That is one run.
 
 **Growing from 64 workers to 96** at 250,000 calls a second took 7 s on a fresh store, and that minute had a p99 of **252 ms**. In another run, the new workers' reads overloaded the six machines of Ceph, and **they had not joined after 70 s**. That minute had a p99 of **256 ms**, and one refused call.
+
+### Two whole sales
+
+Twenty minutes have 105M calls. Each minute has a peak of 250,000 a second for 10 s, which sells about one show of 1.4M seats, and 55,000 a second otherwise. [The journal](whole-sale.md#how-to-repeat-it) has the commands.
+
+The fans' 300 GB of profiles loaded in 16 minutes, with no help and no eviction. They compress well in the log, and random text is slower. Nothing read or rewrote them during the sale.
+
+We ran the sale twice on that cluster, with commit c8049fcc. **Both times, commits stopped for over 30 s while Ceph was in trouble, and we repaired Ceph by hand.**
+In sale A, it lost two machines for good beside the zone that we cut off. In sale B, a host took half the CPU time of a machine with part of the bucket's index. [Late checkpoints stop input](../docs/guide/guarantees.md#when-the-store-is-down).
+
+| | sale A | sale B | target |
+|---|--:|--:|--:|
+| p50 | 73 ms | 79 ms | |
+| p99 | **73 s** | **34 s** | 50 ms |
+| minutes in which the store stopped commits | 16 to 20 | 11 to 13 | |
+| their p99 | **16 to 78 s** | **4 to 49 s** | 100 ms |
+| p99 of the other minutes | 97 to **549 ms** | **129 to 2,114 ms** | 100 ms |
+| the median of those | **119 ms** | **159 ms** | 100 ms |
+| calls that got `retry` first | **14.4M** | **7.6M** | 0 |
+| new views | 29 | 36 | |
+| replies that differ from the model, of 180M | **68** | 0 | 0 |
+
+Those 68 are balances that were read after the sale. By mistake, we had started another run that deposits into the same wallets. We [traced 51 of them to that](whole-sale.md#the-failed-check), and could not trace the other 17.
+
+Each fault came during a peak. Pauses count whole intervals of 50 ms. Each cell gives sale A, and then sale B.
+
+| fault | pause, ms | its target | p99 of that minute, ms | refused calls |
+|---|--:|--:|--:|--:|
+| A machine of workers loses two thirds of its time for 40 s. | 150, 150 | | **211, 242** | 0, 0 |
+| Another goes silent and loses power, for 10 s. | **550, 600** | 250 | **532, 606** | 0, 0 |
+| The log's leader is frozen for 10 s. In sale B, the store had just stalled. | 100, **400** | 250 | **251, 16,384** | 0, unknown |
+| A zone is cut off for 30 s, with the log's leader, a gateway and a third of the store. | **62,650**, 400 | 1,000 | **78,119, 2,114** | **6.9M, 473,000** |
+
+The slow machine's workers were all out after 1.8 and 1.7 s, where the target is 3. From 3 s on, the median interval had a p50 of 63 and 66 ms, and a p99 of 80 and 84, which is as usual.

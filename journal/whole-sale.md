@@ -146,7 +146,7 @@ The first sale ran before its own fixes, and its load needed help. One machine h
 3. Is the p99 a third of cd38d0cb's, in turns on the same 25 VMs, also while a machine loses power?
 4. Do fewer and busier workers on each machine lower it? One earlier run hinted so.
 
-[The benchmarks](../docs/benchmarks/many-machines.md) have the main figures. The build had the code of c8049fcc. The comparison ran on 25 VMs of its own, beside the sale's 109. Together they took 436 core-hours.
+[The earlier figures](earlier-figures-at-scale.md#two-whole-sales) have the main ones. The build had the code of c8049fcc. The comparison ran on 25 VMs of its own, beside the sale's 109. Together they took 436 core-hours.
 **The load and relief are cured. Both sales stalled on the store.**
 
 ### The load
@@ -259,3 +259,165 @@ No whole sale has run since teams, held replies, rows on disk and copies from pe
 1. Do 300 GB load, and do twenty minutes with five faults pass, with nobody's help?
 2. What is each minute's p99, and what do reads and rewrites of profiles cost the purchases?
 3. How does the same build compare with b852ea0f, in turns on 25 other machines?
+
+[The benchmarks](../docs/benchmarks/many-machines.md#the-whole-sale) have the figures of each minute. The build was 2660dcc3. The sale and [the turns](where-the-time-goes.md#with-quick-handovers-and-outputs-sent-to-the-followers) took 251 core-hours.
+**The load passed. The sale failed with profiles in use, and missed its targets without them.** No reply that we checked was wrong.
+
+### How it ran
+
+Ceph had 96 machines, with `OSD_GIB=64`. The role `load` of `xtask/many-machines.sh` ran the set-up and the sale as one run, so that the check would know every profile:
+
+    MEASURE_FLAGS="--duration 20m --trace 135s-165s --save FILE"
+    BENCH_FLAGS="sale --threads 6 --run big --fans 9M --all-fans --profile-bytes 33400 --profile-copies 64 --profile-share 0.01
+        --waves 55k:20s,250k:10s,55k:30s --timeline 50ms --history FILE --history-memory 10000M --give-up-after 400s"
+
+Just before each fault, `xtask/whole_sale.py aim` named the owners and the log's leader. The profiles took 1,125 s, which is 267 MB/s, and there were about 360 views meanwhile. Listing 65M seats then took 72 s.
+The store held up to 361 GB, and no worker passed 2,901 MiB.
+
+### The first attempt: reads of cold profiles
+
+A rehearsal with 10 GB had refused nothing, and took 58 / 417 ms. But all its profiles fitted into the owners' memory, so it did not try the case that matters.
+
+- **Fetches took 8 to 50 s,** as means of single workers. An owner finished only some hundred in three minutes, and about 250 reads a second were refused between the peaks.
+- **A new owner reads the index of every segment of a partition before its first fetch.** The load had left about 280 checkpoints, and there were 29 views in these four minutes.
+  At the one S3 gateway that we watched, most reads of checkpoints had about 3 KB, as an index has. So we suspect those reads, but did not count segments.
+- **The store was in trouble too.** Its gateways answered `SlowDown`, hosts took 25 to 58% of the time of 19 of its machines when we looked, and checkpoints came up to 55 s apart.
+- **In each peak, 2.0 to 2.7M calls were refused at first.** The cause is not established. Late checkpoints alone do not explain it, since the second attempt had those without refusals.
+  Gateways throttled purchases together with the calls to profiles, and workers shed calls too. The owners were four whenever we looked.
+
+The generator limits its open calls, and the waiting reads would soon have kept it from sending purchases. **So we killed it after 241 s,** which cost its history and its check. We touched nothing else.
+
+### The second attempt: no calls to profiles
+
+It had `--wallets-of big` and no options for profiles, and lasted thirteen minutes, which the budget allowed. Its set-up ran at 800,000 calls a second.
+Its median 50 ms had a p50 and p99 of 79 and 108 ms after the peaks, and 151 and 191 in them. That is far above the 34 and 49 ms of the short runs. Hosts took 2 to 3.7 cores from the worst machine in every minute, and there were 168 views.
+
+| second | what happened |
+|--:|---|
+| 81 | **The slow owner** was replaced after 0.6 s, and hardly showed. |
+| 141 | No fault of ours. For 3 s the p99 was up to 1.8 s, and no owner was replaced. We did not trace it. |
+| 203 | **The silent owner** was replaced in about half a second. But both its teammates were losing 3 to 5 cores, and **handed their share to each other about 55 times in 35 s.** No other team can take a share at once. |
+| 214 | That machine came back empty, and **had not rejoined when the run ended ten minutes later.** It copied standbys from those teammates all the time, and the coordinators proposed its move anew every second. |
+| 300 | **Four machines of the store,** one with an S3 gateway, lost two thirds of their time. From second 309 their disks also had only 50 operations a second. Both lasted two minutes. The first of those minutes passed. |
+| 380 | A worker was evicted, since its part of a checkpoint was 72 s late. That made all 87 workers owners, just at a peak, and 1.0M calls were refused. The worker rejoined 147 s later. |
+| 503 | **The frozen leader** was replaced in 0.3 s. |
+| 622 | **The zone** had the log's leader, whose successor took 0.9 s from its candidacy. Commits paused for 2.2 s. The load could not reach that zone either. **Its 32 workers had not rejoined three minutes after it was back.** |
+| 692 | One team was now down to one machine, which lost 4.7 cores and was evicted as silent. Its partitions had to be loaded, and 5,877 epochs redone, so **commits paused for 17 s.** |
+| 740 | The 48 workers that were left could not carry the peak. |
+
+Checkpoints came up to 29 s apart even before the second fault, and 30 to 83 s apart from the slow store on. So every recovery had much to redo.
+
+`wallet.get` reads the profile, so the closing reads met the first attempt's trouble on an idle cluster. After 70 s, 6,732 of 521,016 were answered, and we ended the cluster.
+The check replayed 119.6M replies and compared 682,000 repeats. Its only complaint was 191,663 requests without a reply, although every call of the sale had one.
+
+### What stands in the way
+
+1. **Cold values after a handover.** Standbys should have the indexes ready, and a bulk load should leave few segments. This needs no VMs to reproduce, only many segments and a store with few requests a second.
+2. **A machine that does not rejoin.** Each fault then stays, and the next one adds to it. That made the worst minutes. Copies are paced by the senders' epochs, and each handover begins the move again. We do not know which of those kept it out.
+3. **A team with no quiet machine** has nowhere to put its share, and thrashes.
+4. **Checkpoints on a store of 300 GB** were up to ten times further apart than on a small one, with no fault. We did not find out whether our requests or its noisy machines of one core are the cause.
+
+### Where the time went
+
+The first table covers the second attempt's thirteen minutes. The others cover its seconds 135 to 165, with one peak and no fault. Parts of cuts left 11 ms after their epochs, against 0.3 in the short runs, and we did not find out why.
+
+#### Single calls
+
+From a call's arrival in its gateway. The last two columns add up. At the client, the mean was 674 ms.
+
+| stage, ms | median | mean | slowest 1% |
+|---|--:|--:|--:|
+| gateway | 0.2 | 1.8 | 1.6 |
+| append_wait | 1.7 | 25 | 587 |
+| input_append | 3.2 | 8.1 | 74 |
+| input_read | 0.0 | 13.8 | 422 |
+| epoch_wait | 16.3 | 50 | 959 |
+| deferred | 0.0 | 1.5 | 59 |
+| step_1 | 15.9 | 34 | 82 |
+| step_2 | 7.6 | 18.8 | 78 |
+| step_3 | 6.0 | 13.3 | 44 |
+| step_4 | 0.0 | 3.2 | 21 |
+| step_5 | 0.0 | 0.0 | 0.7 |
+| step_6 | 0.0 | 0.0 | 0.7 |
+| apply | 1.0 | 2.8 | 7.2 |
+| cut_append | 28 | 50 | 122 |
+| reply | 2.3 | 8.0 | 34 |
+| total | 90 | 230 | 2492 |
+
+#### Phases of an epoch
+
+When half, 90% and the last of the machines had finished, since the first worker began the epoch. The first four figures are medians over 1290 epochs, and the others are means over the longest 1%. The mean epoch had 32 workers on 4.0 machines.
+
+| phase, ms | half | 90% | last | tail | longest 1%: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| begun | 1.8 | 2.6 | 4.0 | 1.1 | 7.6 | 9.5 | 16.0 |
+| step 1 sent | 3.6 | 4.8 | 7.4 | 1.8 | 12.9 | 15.7 | 23 |
+| step 1 delivered | 10.1 | 10.7 | 12.0 | 0.9 | 39 | 41 | 47 |
+| step 2 sent | 10.7 | 11.4 | 13.0 | 1.1 | 54 | 61 | 75 |
+| step 2 delivered | 15.2 | 15.8 | 17.2 | 0.8 | 83 | 85 | 92 |
+| step 3 sent | 15.8 | 16.6 | 18.0 | 1.0 | 89 | 92 | 106 |
+| step 3 delivered | 21 | 21 | 23 | 0.9 | 109 | 110 | 113 |
+| step 4 sent (in 2.7%) | 29 | 29 | 29 | 0.9 | 115 | 116 | 118 |
+| step 4 delivered (in 2.7%) | 32 | 33 | 35 | 0.8 | 123 | 124 | 126 |
+| applied | 21 | 22 | 23 | 1.0 | 131 | 133 | 140 |
+| cut queued for the log | 32 | 33 | 35 | 1.2 | 146 | 155 | 166 |
+| cut read | 73 | 74 | 76 | 1.7 | 267 | 269 | 277 |
+
+#### What the owners' engine threads did
+
+Until 90% had sent each step or applied the epoch, and from then until the last had. Those tails were 35% of the time.
+
+| share of their time | up to 90% | in the tails |
+|---|--:|--:|
+| computing | 13.0% | 5.0% |
+| receiving frames, input and feeds | 2.6% | 2.0% |
+| sending frames and replies | 1.9% | 0.9% |
+| blocked: disk, page fault or lock | 0.3% | 0.2% |
+| runnable, but without a core | 5.5% | 4.6% |
+| waiting for its own machine to send | 19.3% | 21% |
+| waiting for another machine to send | 12.3% | 64% |
+| waiting for frames on the wire, and for their reader to wake | 35% | 1.1% |
+| waiting for its hub to hand them out, and to wake | 6.9% | 1.1% |
+| waiting for the next epoch | 3.2% | 0.5% |
+
+#### Why the last ones were last
+
+How far the last to send in a step was behind the mean, and what it had more of.
+
+| ms | mean step | worst 1% |
+|---|--:|--:|
+| it read the step before's frames later | 0.6 | 1.7 |
+| its busiest thread ran for longer | 0.5 | 6.8 |
+| a thread of its was blocked or had no core | 1.0 | 8.8 |
+| its threads slept for longer, or woke later | 0.3 | 1.2 |
+| **behind by** | 2.5 | 18.5 |
+
+#### Who was last
+
+Its work is the transactions and visits that it ran, against the mean owner's. Cores are stolen by its host, here while it was an owner.
+
+| name | owner in | last in | by, ms | its work | cores stolen |
+|---|--:|--:|--:|--:|--:|
+| worker-9 | 97% | 29% | 2.7 | 0.94 | 0.8 |
+| worker-6 | 100% | 29% | 2.1 | 1.00 | 1.5 |
+| worker-0 | 100% | 21% | 2.6 | 1.03 | 0.3 |
+| worker-3 | 54% | 13.7% | 2.4 | 1.03 | 0.9 |
+| worker-5 | 37% | 5.6% | 1.9 | 1.03 | 0.7 |
+| worker-10 | 3.3% | 1.8% | 3.4 | 0.94 | 2.4 |
+| worker-4 | 9.3% | 0.4% | 2.0 | 1.03 | 0.4 |
+| worker-1 | 0.0% | 0.0% |  |  |  |
+| worker-7 | 0.0% | 0.0% |  |  |  |
+| worker-2 | 0.0% | 0.0% |  |  |  |
+| worker-8 | 0.0% | 0.0% |  |  |  |
+| worker-11 | 0.0% | 0.0% |  |  |  |
+
+#### Views
+
+A pause lasts from the last epoch of one view to the first new epoch of the next.
+
+| view | from second | workers | machines | epochs | pause, ms | first epoch | median | longest | most cores stolen from an owner |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 431 | 0.0 | 32 | 4 | 42 |  | 24 | 22 | 88 | 2.4 |
+| 432 | 0.9 | 32 | 4 | 433 | 6.6 | 32 | 23 | 201 | 1.1 |
+| 433 | 12.3 | 32 | 4 | 695 | 142 | 117 | 22 | 127 | 1.8 |
+| 434 | 27.1 | 32 | 4 | 120 | 5.6 | 38 | 28 | 52 | 2.4 |
