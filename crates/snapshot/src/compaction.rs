@@ -203,9 +203,7 @@ impl Group {
         let bottom: Vec<_> = self.tasks.iter().map(|task| task.bottom).collect();
         let clean_through = self.tasks.iter().map(|task| task.clean_through).min().unwrap_or(0);
         let tuning = snapshots.tuning;
-        let Encoded { object, contents, segments } = snapshots
-            .spawner
-            .run(move || encode(name, secret, &tuning, &batch, &bottom, time, clean_through))
+        let Encoded { object, contents, segments } = crate::flips::run(&*snapshots.spawner, "merge", move || encode(name, secret, &tuning, &batch, &bottom, time, clean_through))
             .await?;
         let kept = contents.bytes;
         if kept > 0 {

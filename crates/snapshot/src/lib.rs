@@ -45,6 +45,7 @@ mod detour;
 mod error;
 mod expiry;
 mod fetch;
+pub mod flips;
 mod insistent;
 mod load;
 mod lost_ids;

@@ -192,6 +192,9 @@ impl<L> SegmentWriter<L> {
         }
         key.clone_into(&mut self.last_key);
         self.entries += 1;
+        if self.entries % 64 == 1 {
+            crate::flips::give_way();
+        }
         self.tombstones += u64::from(value.is_none());
         append(&mut self.bytes, &(Bytes::new(key), value.map(Bytes::new)));
         match key {
@@ -342,7 +345,7 @@ pub(crate) struct Blocks<'a> {
 
 impl<'a> Blocks<'a> {
     pub(crate) fn open(extent: Extent, bytes: &'a [u8]) -> Result<Self, Error> {
-        let bodies = checked_bodies(extent, bytes)?.into_iter().map(compression::decode);
+        let bodies = checked_bodies(extent, bytes)?.into_iter().inspect(|_| crate::flips::give_way()).map(compression::decode);
         let bodies =
             bodies.collect::<Result<_, _>>().map_err(|why| Error::corrupt(extent.object, why))?;
         Ok(Self { object: extent.object, bodies })

@@ -138,7 +138,7 @@ impl Writer {
 
     async fn stage_as(&self, origin: Origin, changes: Vec<(PartitionId, Changes)>) -> Staged {
         let (writer, name) = (self.clone(), self.name(origin));
-        self.snapshots.spawner.run(move || writer.encode(name, &changes)).await
+        crate::flips::run(&*self.snapshots.spawner, "save", move || writer.encode(name, &changes)).await
     }
 
     /// What this worker's entities take in the store, garbage included. To be comparable with their

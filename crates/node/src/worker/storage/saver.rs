@@ -92,6 +92,8 @@ impl Saver {
         mut queued: mpsc::Receiver<Save>,
     ) -> Result<(), Error> {
         let mut compactions = JoinSet::new();
+        let mut count = 0_u32;
+        epochwright_snapshot::flips::IDLE.get_or_init(|| Box::new(Idle::new()));
         let (backlog, mut changes) = watch::channel(Backlog::default());
         let (mut is_first, mut has_stopped_input) = (true, false);
         let (mut room, mut lacks_room) = (self.room.subscribe(), None);
@@ -108,6 +110,10 @@ impl Saver {
                         None => return Ok(()),
                     };
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
+                    count += 1;
+                    let way = ((count + count / 4) % 4) as u8;
+                    epochwright_snapshot::flips::WAY.store(way, std::sync::atomic::Ordering::Relaxed);
+                    eprintln!("XC {epoch} {way}");
                     writer.purge(snapshot.purge_through());
                     let live_bytes = snapshot.live_bytes();
                     let (leeway, changes) = (snapshot.leeway(), snapshot.into_changes());
@@ -243,5 +249,25 @@ async fn compact(
 async fn rest(backlog: &watch::Sender<Backlog>, slot: impl FnOnce() -> tokio::time::Instant) {
     if backlog.borrow().is_empty() {
         let _ = timeout_at(slot(), backlog.subscribe().wait_for(|it| !it.is_empty())).await;
+    }
+}
+
+struct Idle(tokio::runtime::Runtime);
+
+impl Idle {
+    #[allow(unsafe_code)]
+    fn new() -> Self {
+        let idle = || unsafe {
+            nix::libc::sched_setscheduler(0, nix::libc::SCHED_IDLE, &std::mem::zeroed());
+        };
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(2).thread_name("idle").on_thread_start(idle);
+        Self(builder.build().unwrap())
+    }
+}
+
+impl epochwright_snapshot::Spawner for Idle {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(work);
     }
 }
