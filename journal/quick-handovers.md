@@ -74,7 +74,7 @@ Twelve pretended machines on one host of 32 cores, at 100,000 calls a second wit
 
 - **A handover still delays calls for about 200 ms,** to 100 to 190 ms. The epochs in flight are lost, the pause takes 20 ms, and the first epoch 40 to 120 with the backlog. So two in 30 s make the p99. Nothing here makes one cheaper.
 - **An eviction is still a view,** and costs as much as a handover.
-- **A set-up's strain can outlast it.** One run of the earlier rule stayed on eleven machines for all of its load. That part of the rule is unchanged.
+- **A set-up's strain can outlast it.** One run of the earlier rule stayed on eleven machines for all of its load. [A later entry](episodes.md#owners-that-stayed-wide) has its likely cause.
 - **A slow audit can outlast a handover,** while the next worker 0 cleans past its checkpoint. One seed of 400 with faulty disks showed that. It reported a loss that was none, [which is fixed](bugs/B310.md).
 - **The rule has more cases than before,** and no fewer settings.
 - **Pings and heartbeats still go by worker.** We count about 1,600 packets a second for a calm machine, of the 20,000 that a standby has and the 68,000 of an owner. The quick rule needs the hubs' pings.
