@@ -83,3 +83,10 @@ We did not look at what gateways send again.
 
 A handover that waits for the last cut would lose no epoch. But its oldest call would still wait for an epoch, a cut, the recovery, a large epoch and another cut. On paper that is 119 ms against 133 for the first column.
 Only heirs that take over between two epochs, from writes that are not yet confirmed, would avoid the first cut and the backlog. That is a new protocol. The opening is the largest part that could go without one.
+
+## Two bad machines in one team
+
+In a whole sale with commit 2660dcc3, a team lost its third machine, and the hosts of the other two each took about four cores of eight. They handed over to each other some 55 times in 36 s.
+Many of those proposals name about 54 ms, which is about where a silence counts as a stop. A stopped owner is replaced without the usual quiet time, so each stall of that length cost a handover, to a machine that was no better.
+
+That is not fixed. The small remedy is to ask a longer silence of an owner whose heirs have lately been as silent. The real one is to give such a team a copy on a prompt machine first.
