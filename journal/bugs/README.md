@@ -524,6 +524,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [U18](U18.md) | Two tests of long calls failed if evictions left one worker | fixed |
 | [U19](U19.md) | A test of stored data relied on an upgrade that had given up | fixed |
 | [U20](U20.md) | A command could die of SIGSEGV after it had done its work | fixed |
+| [U21](U21.md) | A shed call's refusal could wait until its deadline | fixed |
 
 ## What the fixes cost
 

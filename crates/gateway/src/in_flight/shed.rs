@@ -4,10 +4,12 @@
 //! the call, and only in one view: a gateway may have appended the call twice, a cut may have a late preview as well,
 //! and a new view reads again each record that no cut has finished. So the reply waits until cuts have finished
 //! the call's only copy, in the view that it was sent in. In every other case the client gets `unavailable`.
+//! So does one that has waited long already, since a cut finishes a record only with all that are before it.
 
 use std::time::Instant;
 
 use epochwright_cluster::ViewNumber;
+use epochwright_cluster::overload::Tuning;
 use epochwright_engine::{Answer, Epoch};
 
 use super::{Pending, Stage};
@@ -15,7 +17,6 @@ use crate::metrics::Metrics;
 use crate::outcome::Refusal;
 use crate::refusals::Refused;
 use crate::throttle::Throttle;
-use crate::tuning::TUNING;
 
 /// What to tell the client if this answer is the call's last, unless it is not about overload.
 pub(super) fn refusal(answer: Answer) -> Option<&'static Refusal> {
@@ -35,7 +36,7 @@ impl Pending {
         (throttle, metrics): (&Throttle, &Metrics),
         now: Instant,
     ) {
-        let is_late = now - self.arrived >= TUNING.replies.deadline;
+        let is_late = now - self.arrived >= Tuning::DEFAULT.hopeless_wait;
         let is_certain = match (self.copies, &self.stage) {
             _ if self.shed.is_empty() => return,
             (0, _) => true,

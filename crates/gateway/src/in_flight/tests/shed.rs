@@ -57,3 +57,18 @@ fn a_call_that_its_gateway_sheds_is_not_overloaded_if_its_stalled_append_then_en
     in_flight.advance(Some(&cut([1; SHARDS as usize])), now + TUNING.replies.sweep_interval);
     assert_eq!(error_code(chunks.try_recv().unwrap()), "unavailable");
 }
+
+#[test]
+fn a_shed_call_that_has_waited_long_is_told_so_before_a_cut_finishes_its_record() {
+    let (start, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = in_flight(start);
+    in_flight.advance(Some(&cut([0; SHARDS as usize])), start);
+    submit(&mut in_flight, 1, &client, start);
+    let (shard, _) = in_flight.next_record(start).unwrap();
+    in_flight.appended(shard, Some(0), start);
+    in_flight.replied([Reply { ticket: 0, answer: Answer::Overloaded(7) }].into_iter(), start);
+    in_flight.advance(None, start + TUNING.replies.sweep_interval);
+    assert!(chunks.try_recv().is_err());
+    in_flight.advance(None, start + epochwright_cluster::overload::Tuning::DEFAULT.hopeless_wait);
+    assert_eq!(error_code(chunks.try_recv().unwrap()), "unavailable");
+}
