@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::Observation;
-use epochwright_cluster::{HotEntity, Member, Recovery, StragglerSteps, WorkerStats};
+use epochwright_cluster::{Activity, HotEntity, Member, Recovery, StragglerSteps, WorkerStats};
 use epochwright_engine::{Application, Sample};
 use parking_lot::Mutex;
 
@@ -24,10 +24,30 @@ struct RecorderState {
     started: Instant,
     worker_stats: WorkerStats,
     checkpoint: Option<Instant>,
+    readiness: Readiness,
     /// The members of the last view in which this worker ran, and of the newest view.
     members: [Vec<Member>; 2],
     /// The last complete window and the current one. Their samples are counted only on request.
     windows: [Window; 2],
+}
+
+/// Whether this worker has run or stood by since it became a member. It stands by only with a copy of each
+/// partition that it stores, and may then never go through a recovery.
+#[derive(Default)]
+struct Readiness(bool);
+
+impl Readiness {
+    fn follow(&mut self, activity: Activity) {
+        self.0 = match activity {
+            Activity::Spare => false,
+            Activity::Running => true,
+            // Another worker's failure must not make this one unready.
+            Activity::Loading
+            | Activity::OutOfMemory
+            | Activity::Replaying
+            | Activity::NeedsView => self.0,
+        };
+    }
 }
 
 struct Window {
@@ -50,6 +70,7 @@ impl StatusRecorder {
             started: Instant::now(),
             worker_stats: WorkerStats::default(),
             checkpoint: None,
+            readiness: Readiness::default(),
             members: Default::default(),
             windows: [Window::open(), Window::open()],
         }));
@@ -62,14 +83,15 @@ impl StatusRecorder {
         newest.iter().find(|member| member.incarnation == incarnation).cloned()
     }
 
-    /// Whether this incarnation has loaded partitions and run with them, and is still a member.
-    pub(super) fn is_serving(&self, incarnation: u64) -> bool {
-        let views = &self.state.lock().members;
-        views.iter().all(|members| members.iter().any(|member| member.incarnation == incarnation))
+    pub(super) fn is_ready(&self) -> bool {
+        self.state.lock().readiness.0
     }
 
-    pub(super) fn worked(&self, time: Duration) {
-        self.state.lock().worker_stats.busy_seconds += time.as_secs_f64();
+    /// Records a turn of the engine's thread, and the activity in which that left the worker.
+    pub(super) fn worked(&self, time: Duration, activity: Activity) {
+        let mut state = self.state.lock();
+        state.worker_stats.busy_seconds += time.as_secs_f64();
+        state.readiness.follow(activity);
     }
 
     pub(super) fn record_straggler(&self, straggler: &Straggler<'_>) {
@@ -175,5 +197,35 @@ impl StatusRecorder {
             },
         ));
         worker_stats
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Activity::{Loading, NeedsView, OutOfMemory, Replaying, Running, Spare};
+    use super::*;
+
+    fn is_ready_after(activities: &[Activity]) -> bool {
+        let mut readiness = Readiness::default();
+        activities.iter().for_each(|activity| readiness.follow(*activity));
+        readiness.0
+    }
+
+    #[test]
+    fn a_member_that_only_stands_by_is_ready() {
+        assert!(is_ready_after(&[Spare, Running]));
+    }
+
+    #[test]
+    fn a_member_is_not_ready_before_it_has_its_partitions() {
+        assert!(!is_ready_after(&[]));
+        assert!(!is_ready_after(&[Spare, NeedsView, Loading, OutOfMemory, Replaying]));
+    }
+
+    #[test]
+    fn a_member_stays_ready_until_it_is_evicted() {
+        assert!(is_ready_after(&[Running, NeedsView, Loading, Replaying]));
+        assert!(!is_ready_after(&[Running, Spare]));
+        assert!(!is_ready_after(&[Running, Spare, Loading]));
     }
 }

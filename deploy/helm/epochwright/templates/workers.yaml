@@ -12,7 +12,7 @@ spec:
   {{- if not $scaling.enabled }}
   replicas: {{ .Values.workers.replicas }}
   {{- end }}
-  # All the new workers start beside the old ones, and are ready only once they own partitions.
+  # All the new workers start beside the old ones, and are ready only once they hold their partitions.
   strategy:
     rollingUpdate: { maxSurge: 100%, maxUnavailable: 0 }
   selector:
