@@ -25,7 +25,12 @@ pub(crate) struct Status {
     pub version: Option<String>,
     pub partitions: usize,
     pub busy_workers: f64,
-    pub workers: Vec<Owner>,
+    /// The owners.
+    workers: Vec<Worker>,
+    /// Earlier releases have neither of these two.
+    #[serde(default)]
+    members: Vec<Worker>,
+    handover: Option<String>,
     pub time_standstill: Option<Standstill>,
 }
 
@@ -36,7 +41,7 @@ pub(crate) struct Standstill {
 }
 
 #[derive(Deserialize)]
-pub(crate) struct Owner {
+struct Worker {
     name: String,
 }
 
@@ -76,8 +81,17 @@ impl StatusClient {
 }
 
 impl Status {
+    /// The workers that own partitions, or that stand by since a handover.
+    fn holders(&self) -> &[Worker] {
+        if self.handover.is_some() { &self.members } else { &self.workers }
+    }
+
+    pub(crate) fn worker_count(&self) -> usize {
+        self.holders().len()
+    }
+
     pub(crate) fn has_worker(&self, name: &str) -> bool {
-        self.workers.iter().any(|worker| worker.name == name)
+        self.holders().iter().any(|worker| worker.name == name)
     }
 }
 
@@ -99,11 +113,11 @@ impl Check {
         Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
     }
 
-    /// Passes if the gateway at `url` reports `count` workers that own partitions.
+    /// Passes if the gateway at `url` reports `count` workers that own partitions or stand by.
     pub(crate) fn workers(status_client: &StatusClient, url: &str, count: usize) -> Self {
         let (status_client, url) = (status_client.clone(), url.to_owned());
         Self::new(format!("{count} workers to own partitions"), move || {
-            status_client.status(&url).is_some_and(|status| status.workers.len() == count)
+            status_client.status(&url).is_some_and(|status| status.worker_count() == count)
         })
     }
 
@@ -134,4 +148,22 @@ pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> boo
         std::thread::sleep(TUNING.startup.poll_interval);
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_worker_that_stands_by_is_not_waited_for() {
+        let status = json!({
+            "epoch": 1, "partitions": 8, "busy_workers": 0, "handover": "b is slow",
+            "workers": [{"name": "a"}], "members": [{"name": "a"}, {"name": "b"}],
+        });
+        let status: Status = serde_json::from_value(status).unwrap();
+        assert_eq!(status.worker_count(), 2);
+        assert!(status.has_worker("b") && !status.has_worker("c"));
+    }
 }

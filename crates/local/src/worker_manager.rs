@@ -181,7 +181,7 @@ impl<'a> WorkerManager<'a> {
         );
         let is_right = |status: &Status| {
             let owners = expected.iter().filter(|name| status.has_worker(name)).count();
-            owners == expected.len().min(status.partitions) && owners == status.workers.len()
+            owners == expected.len().min(status.partitions) && owners == status.worker_count()
         };
         let epoch = statuses.iter().map(|status| status.epoch).max();
         let epoch = epoch.filter(|_| statuses.iter().all(is_right));
