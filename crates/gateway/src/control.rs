@@ -105,13 +105,16 @@ pub(crate) struct Status {
     #[serde(skip_serializing_if = "Option::is_none")]
     restored_time_millis: Option<u64>,
     pub(crate) view: u64,
+    /// The number of the newest view that no handover has made.
+    #[serde(skip)]
+    pub(crate) home_view: u64,
     /// A hash of the application's version that ran the last epoch.
     version: Option<String>,
     partitions: usize,
     max_epochs_to_finish: u32,
     pub(crate) busy_workers: f64,
     pub(crate) workers: Vec<WorkerStatus>,
-    members: Vec<MemberStatus>,
+    pub(crate) members: Vec<MemberStatus>,
     /// Why the owners are not the usual ones.
     #[serde(skip_serializing_if = "Option::is_none")]
     handover: Option<String>,
@@ -139,7 +142,7 @@ pub(crate) struct WorkerStatus {
 
 /// A worker of the home view, whether or not it owns anything.
 #[derive(Serialize)]
-struct MemberStatus {
+pub(crate) struct MemberStatus {
     name: String,
     machine: String,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -203,6 +206,7 @@ impl Status {
             restored_epoch: control.restored_epoch().filter(|epoch| *epoch > 0),
             restored_time_millis: control.restored_time_millis(),
             view: control.view_number(),
+            home_view: control.home().map_or(0, |home| home.number),
             version: control.version().map(|version| format!("{version:016x}")),
             partitions: view.map_or(0, |view| view.placement.owners.len()),
             max_epochs_to_finish: cut.map_or(0, |cut| cut.max_epochs),

@@ -114,6 +114,8 @@ impl Metrics {
                 status.checkpoint_epoch,
             ),
             ("view", "The number of the newest view", status.view),
+            ("home_view", "The number of the newest view that is no handover", status.home_view),
+            ("members", "Workers that own partitions or stand by", status.members.len() as u64),
             ("workers", "Workers that own partitions", status.workers.len() as u64),
             (
                 "time_stands_still",

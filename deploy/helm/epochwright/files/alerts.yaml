@@ -48,14 +48,14 @@ groups:
           summary: "A worker has used half of its allowance for unsaved writes. At the full allowance, calls are refused."
       - alert: EpochwrightWorkerNotMember
         expr: >-
-          count by (cluster) (epochwright_worker_view{cluster!=""}) > max by (cluster) (epochwright_workers{cluster!=""})
+          count by (cluster) (epochwright_worker_view{cluster!=""}) > max by (cluster) (epochwright_members{cluster!=""})
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "A running worker owns no partitions. The coordinators' logs say why."
+          summary: "A running worker is not a member of the cluster. The coordinators' logs say why."
       - alert: EpochwrightFrequentFailovers
         expr: >-
-          max by (cluster) (delta(epochwright_view{cluster!=""}[10m])) > 6
+          max by (cluster) (changes(epochwright_home_view{cluster!=""}[10m])) > 6
         labels: { severity: warning }
         annotations:
           summary: "The workers keep changing, and each change pauses calls."
