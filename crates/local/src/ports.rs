@@ -6,12 +6,13 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use anyhow::Context;
+use tokio::net::TcpSocket;
 
 use crate::readiness::wait_until;
 use crate::tuning::TUNING;
@@ -74,7 +75,11 @@ impl Ports {
 
 /// Whether nothing listens on this port of the loopback address.
 pub fn is_free(port: u16) -> bool {
-    let bound = TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    // It must not listen: a child that another thread is starting would keep the port until its `exec`.
+    let bound = TcpSocket::new_v4().and_then(|socket| {
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    });
     !bound.is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
 }
 
