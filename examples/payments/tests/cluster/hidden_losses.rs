@@ -37,7 +37,7 @@ async fn relay(mut worker: TcpStream, log: String, loses: Arc<Loses>) -> Result<
         tokio::select! {
             count = worker.read_buf(&mut asked) => {
                 anyhow::ensure!(count? > 0);
-                is_doomed |= has(&asked[..old.min(100)], b"charges")
+                is_doomed |= has(&asked[..asked.len().min(100)], b"charges")
                     && has(&asked[old..], b"position")
                     && loses.next.swap(false, Ordering::SeqCst);
                 log.write_all(&asked[old..]).await?;
