@@ -350,6 +350,14 @@ impl Coordinator {
         // Handovers that overtake each other's first cuts would stop all commits.
         let may_propose = is_open && self.views_since_cut < 2;
         let health = self.heartbeats.health(self.members.as_ref(), &self.log);
+        let evicts_an_owner = |(change, _): &(Change, _)| {
+            let mut owners = health.newest.into_iter().flat_map(|it| &it.members);
+            change.reason.evicts_only_the_living() && owners.any(|it| !change.members.contains(it))
+        };
+        // Even a bad heir is better than losing the owner's copies.
+        if self.pending.as_ref().is_some_and(evicts_an_owner) {
+            self.owners.reputations.end_rests();
+        }
         let is_upgrading = self.moves.is_upgrading(now, &health);
         self.owners.examine(now, &health, &self.log, is_upgrading, may_propose)
     }

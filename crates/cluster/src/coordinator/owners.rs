@@ -33,7 +33,7 @@ use crate::{ControlLog, ControlRecord, Handover, Member, View};
 pub(super) struct Owners {
     echoes: Echoes,
     debts: Debts,
-    reputations: Reputations,
+    pub(super) reputations: Reputations,
     /// When some member was last clearly later than the usual one, or the view changed.
     troubled: Duration,
     pub(super) demand: Demand,
@@ -54,12 +54,15 @@ impl Owners {
     pub(super) fn home_changed(&mut self, now: Duration) {
         (self.troubled, self.quiet_until, self.settles_at) = (now, now, now);
         self.demand.owners_changed(now, false);
+        self.reputations.follows_lateness = false;
     }
 
     pub(super) fn handed_over(&mut self, now: Duration, handover: &Handover) {
         (self.troubled, self.quiet_until) = (now, now);
         self.settles_at = now + TUNING.detection.pulse;
         self.demand.owners_changed(now, handover.reason == Reason::Load.to_string());
+        let lateness = Reason::Lateness(Vec::new()).to_string();
+        self.reputations.follows_lateness = handover.reason.starts_with(&lateness);
     }
 
     /// Takes note of the laggards that a handover names by leaving them out, and of those that it takes back. A team

@@ -621,3 +621,73 @@ fn an_heir_is_not_charged_for_the_long_epochs_of_its_backlog() {
     rig.has_short_epochs = false;
     assert_eq!((rig.run(400), rig.run(600)), (0, 1));
 }
+
+/// Returns the two machines of a team whose third cannot take over.
+fn two_of_a_team() -> (Rig, [usize; 2]) {
+    let (mut rig, owner) = narrow_and_loaded();
+    let others = Vec::from_iter(team_of(&rig, owner).into_iter().filter(|it| *it != owner));
+    rig.workers[2 * others[1]..][..2].iter_mut().for_each(|it| it.is_loading_standbys = true);
+    assert_eq!(rig.run(500), 0);
+    (rig, [owner, others[0]])
+}
+
+/// As recorded: whichever of them is the owner is late, and stalls twice a second. Returns the number of handovers.
+fn take_bad_turns(rig: &mut Rig, pair: [usize; 2], seconds: u32) -> u64 {
+    let mut handovers = 0;
+    for tick in 0..100 * seconds {
+        let owner = pair.into_iter().find(|it| owning(rig).contains(it)).unwrap();
+        pair.into_iter().for_each(|it| delay(rig, it, if it == owner { 16 } else { 2 }));
+        match tick % 50 {
+            0 => rig.frozen = [2 * owner, 2 * owner + 1].map(Node::Worker).into(),
+            8 => rig.frozen.clear(),
+            _ => {}
+        }
+        handovers += rig.run(10);
+    }
+    handovers
+}
+
+#[test]
+fn two_bad_machines_do_not_keep_handing_over_to_each_other() {
+    let (mut rig, pair) = two_of_a_team();
+    load(&mut rig, 60_000);
+    let handovers = take_bad_turns(&mut rig, pair, 20);
+    assert!((2..=4).contains(&handovers), "{handovers} handovers");
+    assert_eq!(rig.home().number, 1);
+}
+
+#[test]
+fn a_machine_that_has_failed_its_turn_still_takes_over_from_one_that_stops() {
+    let (mut rig, pair) = two_of_a_team();
+    load(&mut rig, 60_000);
+    assert_eq!(take_bad_turns(&mut rig, pair, 3), 2);
+    rig.frozen = [2 * pair[0], 2 * pair[0] + 1].map(Node::Worker).into();
+    assert_eq!((rig.run(200), rig.home().number), (1, 1));
+    assert!(owning(&rig).contains(&pair[1]));
+}
+
+#[test]
+fn a_team_of_two_bad_machines_turns_to_its_third_as_soon_as_that_has_the_copies() {
+    let (mut rig, pair) = two_of_a_team();
+    load(&mut rig, 60_000);
+    assert_eq!(take_bad_turns(&mut rig, pair, 3), 2);
+    rig.workers.iter_mut().for_each(|it| it.is_loading_standbys = false);
+    assert_eq!(rig.run(500), 1);
+    assert!(owning(&rig).is_disjoint(&pair.into()), "{:?}", owning(&rig));
+}
+
+#[test]
+fn on_quiet_machines_a_frozen_owner_is_not_evicted_because_its_heir_rests() {
+    let (mut rig, [first, second]) = two_of_a_team();
+    assert_eq!(rig.run(30_000), 0);
+    load(&mut rig, 60_000);
+    for (late, prompt) in [(first, second), (second, first)] {
+        delay(&mut rig, late, 16);
+        delay(&mut rig, prompt, 1);
+        assert!((0..150).any(|_| rig.run(10) == 1));
+    }
+    delay(&mut rig, second, 1);
+    assert_eq!(rig.run(1000), 0);
+    rig.frozen = [2 * first, 2 * first + 1].map(Node::Worker).into();
+    assert_eq!((rig.run(200), rig.home().number, owning(&rig).contains(&second)), (1, 1, true));
+}
