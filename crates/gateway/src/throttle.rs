@@ -287,7 +287,9 @@ struct Rate {
     /// The number of calls that ran, and the seconds in which they ran. Both decay over time.
     calls: f64,
     seconds: f64,
-    /// The mean size of those calls.
+    /// The same for the calls that were shed for want of something else than the cluster's time, such as a large value.
+    failed: f64,
+    /// The mean size of the calls that ran.
     bytes: f64,
     updated: Instant,
     has_replies: bool,
@@ -303,12 +305,17 @@ impl Rates {
     pub(crate) fn count(&mut self, flows: Flows, bytes: usize, answer: &Answer, now: Instant) {
         if let Answer::Overloaded(flow) = answer {
             self.throttle(*flow, true, now);
-        } else if !matches!(
-            answer,
-            Answer::Shed | Answer::TopicBlocked | Answer::TimeStandsStill | Answer::IndexBuilding
-        ) && let Some(rate) =
-            self.throttled(flows).and_then(|flow| self.flows.get_mut(&flow))
+        } else if let Some(rate) = self.throttled(flows).and_then(|flow| self.flows.get_mut(&flow))
         {
+            if matches!(
+                answer,
+                Answer::Shed
+                    | Answer::TopicBlocked
+                    | Answer::TimeStandsStill
+                    | Answer::IndexBuilding
+            ) {
+                return rate.failed += 1.0;
+            }
             (rate.has_replies, rate.calls) = (true, rate.calls + 1.0);
             rate.bytes += (bytes as f64 - rate.bytes) / rate.calls.max(1.0);
         }
@@ -374,12 +381,15 @@ impl Rates {
         self.fronts.review(throttle, now);
     }
 
-    /// Those of the function that may pass the smallest part of its calls.
+    /// Those of the function that may pass the smallest part of its calls. One whose calls mostly fail has none:
+    /// its rate says nothing about the cluster's, and refusing others would not raise it.
     fn followers(&self) -> Vec<(Flow, f64)> {
         let part = |(flow, rate): (&Flow, &Rate)| {
             Some((rate.limit / self.mix.grown_rate(*flow)?, *flow, rate.calls / rate.seconds))
         };
-        let parts = self.flows.iter().filter_map(part).filter(|it| it.0.is_finite());
+        let parts =
+            self.flows.iter().filter(|(_, rate)| rate.failed <= rate.calls).filter_map(part);
+        let parts = parts.filter(|it| it.0.is_finite());
         let leader = parts.min_by(|a, b| a.0.total_cmp(&b.0));
         leader.map_or_else(Vec::new, |(_, flow, served)| self.mix.followers(flow, served))
     }
@@ -393,6 +403,7 @@ impl Rate {
             limit: f64::INFINITY,
             opens: None,
             calls: 0.0,
+            failed: 0.0,
             seconds,
             bytes: 0.0,
             updated: now,
@@ -409,6 +420,7 @@ impl Rate {
         let min_rate = MIN_RATE / (self.bytes / 1024.0).max(1.0);
         self.limit = self.calls / self.seconds * surplus + min_rate;
         let kept = (rate_window.as_secs_f64() / self.seconds).min(1.0);
+        self.failed *= kept;
         (self.calls, self.seconds, self.has_replies) =
             (self.calls * kept, self.seconds * kept, false);
     }
@@ -441,6 +453,33 @@ mod tests {
         let passed = passed(1000, 250_000);
         assert!(passed.iter().all(|calls| [0, 1000].contains(calls)), "{passed:?}");
         assert_eq!(passed.iter().sum::<usize>(), 250_000);
+    }
+
+    /// Whether purchases are throttled once they have grown with reads, which are throttled and get this answer.
+    fn are_purchases_throttled(answer: Answer) -> bool {
+        let (reads, purchases) =
+            (Flows::of("wallet", "a", "profile"), Flows::of("seat", "a", "buy"));
+        let start = Instant::now();
+        let (throttle, mut rates) = (Throttle::new(start), Rates::new(start));
+        for tick in 1..1200 {
+            let (now, is_peak) = (start + Duration::from_millis(10 * tick), tick > 1000);
+            for _ in 0..if is_peak { 5 } else { 1 } {
+                rates.mix.accepted(reads.function);
+                (0..100).for_each(|_| rates.mix.accepted(purchases.function));
+            }
+            if is_peak {
+                rates.count(reads, 100, &Answer::Overloaded(reads.function), now);
+                rates.count(reads, 100, &answer, now);
+            }
+            rates.adjust(&throttle, now);
+        }
+        throttle.limiters.load().contains_key(&purchases.function)
+    }
+
+    #[test]
+    fn a_function_whose_calls_fail_for_want_of_the_store_holds_back_no_other() {
+        assert!(are_purchases_throttled(Answer::NotFound));
+        assert!(!are_purchases_throttled(Answer::Shed));
     }
 
     #[test]
