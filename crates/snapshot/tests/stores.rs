@@ -268,6 +268,14 @@ async fn a_refusal_gives_its_reason_and_not_the_token_that_it_quotes() {
 }
 
 #[tokio::test]
+async fn a_read_that_a_busy_store_refuses_takes_one_request() {
+    let (bucket, heads) = bucket_that_answers(503, "<Error><Code>SlowDown</Code></Error>");
+    let error = bucket.get("a", Part::Range(0..10)).await.unwrap_err();
+    assert!(error.is_transient() && error.to_string().contains("SlowDown"), "{error}");
+    assert_eq!(heads.try_iter().count(), 1);
+}
+
+#[tokio::test]
 async fn a_write_that_comes_too_soon_after_another_of_its_name_waits() {
     let is_first = std::sync::atomic::AtomicBool::new(true);
     let (address, heads, _keys) = serve_bucket(move |_| {

@@ -8,6 +8,16 @@ use crate::{Error, Listed, ObjectStore, Part};
 
 pub(super) struct Adapter<S>(pub S);
 
+/// A service has refused a read because it has too much to do.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+#[cfg_attr(not(feature = "s3"), allow(dead_code))]
+pub(super) struct Busy(pub String);
+
+fn is_busy(error: &(dyn std::error::Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |it| it.source()).any(|it| it.is::<Busy>())
+}
+
 #[async_trait]
 impl<S: object_store::ObjectStore> ObjectStore for Adapter<S> {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
@@ -26,6 +36,7 @@ impl<S: object_store::ObjectStore> ObjectStore for Adapter<S> {
             Err(object_store::Error::NotFound { .. }) => {
                 Err(Error::Missing { object: name.to_owned() })
             }
+            Err(error) if is_busy(&error) => Err(Error::unavailable(error)),
             // A range past the end fails in the same way as an outage, but retrying would not help.
             Err(error) => match self.0.head(&path).await {
                 Ok(object) if part.within(object.size).is_empty() => Ok(Bytes::new()),

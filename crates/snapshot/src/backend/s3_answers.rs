@@ -21,6 +21,7 @@ use object_store::client::{
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 
+use super::adapter::Busy;
 use super::advance;
 use super::s3_pace::Pace;
 
@@ -86,6 +87,7 @@ struct Refusal(String);
 impl Checking {
     async fn ask(&self, request: HttpRequest, is_for_s3: bool) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let is_read = is_for_s3 && request.method() == Method::GET;
         let response = self.send(request).await?;
         let status = response.status();
         if (status.is_success() && !is_listing) || status == StatusCode::RANGE_NOT_SATISFIABLE {
@@ -99,7 +101,11 @@ impl Checking {
             _ => {
                 // The rest of such a body may quote the request, with its session token.
                 let reason = Failure::of(&body).map_or_else(String::new, |it| it.to_string());
-                head.extensions.insert(Refusal(format!("status {status}. {reason}")));
+                let refusal = format!("status {status}. {reason}");
+                if is_read && asks_for_less(status) {
+                    return Err(HttpError::new(HttpErrorKind::Unknown, Busy(refusal)));
+                }
+                head.extensions.insert(Refusal(refusal));
                 return Ok(HttpResponse::from_parts(head, reason.into()));
             }
         };
@@ -114,7 +120,7 @@ impl Checking {
         loop {
             let gap = self.1.turn().await;
             let response = advance::execute(&self.0, request.clone()).await?;
-            if matches!(response.status().as_u16(), 429 | 503) {
+            if asks_for_less(response.status()) {
                 self.1.refused(gap);
             }
             if response.status() != StatusCode::TOO_MANY_REQUESTS || repeats == 0 {
@@ -124,6 +130,10 @@ impl Checking {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
+}
+
+fn asks_for_less(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 429 | 503)
 }
 
 #[derive(Deserialize)]
