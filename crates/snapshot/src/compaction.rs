@@ -280,7 +280,7 @@ async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task
     let segments =
         Vec::from_iter(garbage_counts.iter().flat_map(|task| task.inputs.iter().copied()));
     let mut value_indexes =
-        writer.snapshots.value_indexes(writer.secret, &segments).await?.into_iter();
+        writer.snapshots.for_indexes().value_indexes(writer.secret, &segments).await?.into_iter();
     for task in garbage_counts {
         let stack = Vec::from_iter(value_indexes.by_ref().take(task.inputs.len()));
         if let Some(damage) = stack.iter().find_map(|it| it.damage.clone()) {

@@ -112,6 +112,8 @@ pub use writer::{Staged, Writer};
 #[derive(Clone)]
 pub struct Snapshots {
     store: Arc<dyn ObjectStore>,
+    /// The same store for the reads that [yield to saves](Self::saving_first): of large values, and of their indexes.
+    yielding: Option<[Arc<dyn ObjectStore>; 2]>,
     spawner: Arc<dyn Spawner>,
     tuning: Tuning,
     value_indexes: value_index::ValueIndexes,
@@ -129,6 +131,7 @@ impl Snapshots {
         let (value_indexes, suspects, scrub_queue, unsalted) = Default::default();
         Self {
             store,
+            yielding: None,
             spawner,
             tuning,
             value_indexes,
@@ -141,8 +144,18 @@ impl Snapshots {
         }
     }
 
-    /// The same snapshots, through a wrapper around their store.
+    /// The same snapshots, through a wrapper around their store. None of their reads yields.
     pub fn through<S: ObjectStore>(&self, wrap: impl FnOnce(Arc<dyn ObjectStore>) -> S) -> Self {
-        Self { store: Arc::new(wrap(Arc::clone(&self.store))), ..self.clone() }
+        Self { store: Arc::new(wrap(Arc::clone(&self.store))), yielding: None, ..self.clone() }
+    }
+
+    fn for_values(&self) -> Self {
+        let store = self.yielding.as_ref().map_or(&self.store, |[values, _]| values);
+        Self { store: Arc::clone(store), ..self.clone() }
+    }
+
+    fn for_indexes(&self) -> Self {
+        let store = self.yielding.as_ref().map_or(&self.store, |[_, indexes]| indexes);
+        Self { store: Arc::clone(store), ..self.clone() }
     }
 }

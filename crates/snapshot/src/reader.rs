@@ -12,7 +12,6 @@ use epochwright_engine::{Absent, Found, PartitionId, ReplyLookup};
 use parking_lot::Mutex;
 
 use crate::reply_lookup::Cache;
-use crate::value_index::ValueIndexes;
 use crate::{Error, Sceptical, Snapshots, Writer};
 
 #[derive(Clone)]
@@ -28,7 +27,9 @@ struct Announced {
     snapshots: Snapshots,
     newest: Mutex<Arc<Scope>>,
     /// The last manifests that were needed. Nothing is ever written with them.
-    opened: futures::lock::Mutex<Option<(Arc<Scope>, Writer)>>,
+    opened: Mutex<Option<(Arc<Scope>, Writer)>>,
+    /// Held while manifests are read.
+    opening: futures::lock::Mutex<()>,
 }
 
 /// Where to look, and for which partitions. Those only grow, so that a search can outlast its partition's move.
@@ -47,7 +48,6 @@ impl Scope {
 /// What the readers of announced checkpoints have cached. Objects never change, so it outlasts checkpoints and views.
 #[derive(Clone, Default)]
 pub(crate) struct ReadBefore {
-    value_indexes: ValueIndexes,
     replies: Arc<Mutex<Cache>>,
 }
 
@@ -60,11 +60,10 @@ impl Writer {
 impl Snapshots {
     /// It reads nothing until it is asked for something.
     pub fn reader_from(&self, newest: Checkpoint, partitions: Vec<PartitionId>) -> Reader {
-        let snapshots =
-            Self { value_indexes: self.read_before.value_indexes.clone(), ..self.clone() };
+        let snapshots = Self { value_indexes: self.value_indexes.for_reader(), ..self.clone() };
         let scope = Scope { checkpoint: newest, partitions: partitions.into_iter().collect() };
-        let (newest, opened) = (Mutex::new(Arc::new(scope)), Default::default());
-        Reader(Source::Announced(Arc::new(Announced { snapshots, newest, opened })))
+        let (newest, (opened, opening)) = (Mutex::new(Arc::new(scope)), Default::default());
+        Reader(Source::Announced(Arc::new(Announced { snapshots, newest, opened, opening })))
     }
 }
 
@@ -92,6 +91,12 @@ impl Reader {
         wanted: &Absent,
         with_neighbours: bool,
     ) -> Result<Vec<Found>, Error> {
+        if let Source::Announced(announced) = &self.0
+            && let Some(outdated) = announced.outdated()
+            && let Some(found) = outdated.guess_value(wanted, with_neighbours).await?
+        {
+            return Ok(found);
+        }
         self.read(|writer| async move { writer.fetch_value(wanted, with_neighbours).await }).await
     }
 
@@ -115,9 +120,15 @@ impl Reader {
 }
 
 impl Announced {
+    /// Most values stay where they are, so newer manifests are read only for one that has not.
+    fn outdated(&self) -> Option<Writer> {
+        let newest = Arc::clone(&self.newest.lock());
+        self.opened.lock().as_ref().filter(|(it, _)| !it.covers(&newest)).map(|it| it.1.clone())
+    }
+
     async fn open(&self, scope: &Arc<Scope>) -> Result<Writer, Error> {
-        let mut opened = self.opened.lock().await;
-        if let Some((_, writer)) = opened.as_ref().filter(|(it, _)| it.covers(scope)) {
+        let _opening = self.opening.lock().await;
+        if let Some((_, writer)) = self.opened.lock().as_ref().filter(|(it, _)| it.covers(scope)) {
             return Ok(writer.clone());
         }
         let (checkpoint, partitions) = (&scope.checkpoint, scope.partitions.iter().copied());
@@ -125,6 +136,6 @@ impl Announced {
         let manifest = self.snapshots.through(Sceptical).inherit(checkpoint, &partitions).await?;
         let mut writer = self.snapshots.writer(&checkpoint.view, 0, manifest, checkpoint.epoch);
         writer.cache = Arc::clone(&self.snapshots.read_before.replies);
-        Ok(opened.insert((Arc::clone(scope), writer)).1.clone())
+        Ok(self.opened.lock().insert((Arc::clone(scope), writer)).1.clone())
     }
 }

@@ -4,14 +4,15 @@
 //! indexes for each lookup would be far too slow, so each is converted once to a compact *value
 //! index*. Segments never change, so a value index cannot go stale, and it outlives the view. A
 //! worker builds the indexes of its own segments as it writes them, and those of inherited segments
-//! when it first needs them.
+//! when it first needs them. Each of those costs a request, so none is ever read twice.
 //!
 //! If a segment's stored index is lost, its value index has the blocks that can be found without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochwright_engine::{Secret, id_hash, kind};
+use epochwright_engine::{PartitionId, Secret, id_hash, kind};
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::block::{HEADER_BYTES, length_of_block};
@@ -105,27 +106,61 @@ impl ValueIndex {
     }
 }
 
-/// The known value indexes, by the extent of each segment's stored index.
+/// By the extent of each segment's stored index.
+type Known = Arc<Mutex<BTreeMap<Extent, Arc<ValueIndex>>>>;
+
+/// The value indexes that a process knows. Its writer and its [reader](crate::Reader) follow different
+/// manifests, so each keeps its own, and takes from the other what it lacks.
 #[derive(Clone, Default)]
-pub(crate) struct ValueIndexes(Arc<Mutex<BTreeMap<Extent, Arc<ValueIndex>>>>);
+pub(crate) struct ValueIndexes {
+    own: Known,
+    other: Known,
+    /// A lock for each partition, held while lookups read its indexes.
+    turns: Arc<Mutex<BTreeMap<PartitionId, Arc<futures::lock::Mutex<()>>>>>,
+}
 
 impl ValueIndexes {
+    pub(crate) fn for_reader(&self) -> Self {
+        Self { own: Arc::clone(&self.other), other: Arc::clone(&self.own), ..self.clone() }
+    }
+
+    pub(crate) fn known(&self, segments: &[Segment]) -> Vec<Option<Arc<ValueIndex>>> {
+        let look = |known: &Known| {
+            let known = known.lock();
+            Vec::from_iter(segments.iter().map(|segment| known.get(&segment.index()).cloned()))
+        };
+        let mut known = look(&self.own);
+        if known.iter().any(Option::is_none) {
+            for ((segment, own), other) in segments.iter().zip(&mut known).zip(look(&self.other)) {
+                if let (None, Some(other)) = (&own, other) {
+                    self.own.lock().insert(segment.index(), Arc::clone(own.insert(other)));
+                }
+            }
+        }
+        known
+    }
+
+    pub(crate) async fn turn(&self, partition: PartitionId) -> futures::lock::OwnedMutexGuard<()> {
+        let turns = Arc::clone(self.turns.lock().entry(partition).or_default());
+        turns.lock_owned().await
+    }
+
     /// Builds the value index of a segment in an object that has just been encoded.
     pub(crate) fn add_written(&self, secret: &Secret, segment: &Segment, object: &[u8]) {
         let index = &object[segment.index().offset as usize..segment.index().end() as usize];
         let value_index =
             ValueIndex::new(secret, segment, index).expect("it has just been encoded");
-        self.0.lock().insert(segment.index(), Arc::new(value_index));
+        self.own.lock().insert(segment.index(), Arc::new(value_index));
     }
 
     pub(crate) fn remove(&self, segments: &[Segment]) {
-        let mut known = self.0.lock();
+        let mut known = self.own.lock();
         segments.iter().for_each(|segment| _ = known.remove(&segment.index()));
     }
 
     pub(crate) fn keep_only(&self, manifest: &Manifest) {
         let kept = BTreeSet::from_iter(manifest.segments().map(Segment::index));
-        self.0.lock().retain(|index, _| kept.contains(index));
+        self.own.lock().retain(|index, _| kept.contains(index));
     }
 }
 
@@ -139,48 +174,59 @@ impl Snapshots {
         self.read_value_indexes(secret, segments, |_| false).await
     }
 
-    /// The same, but it reads again those that are `doubted`.
+    /// The same, but it reads again those that are `doubted`. What it has read stays known if a request fails.
     pub(crate) async fn read_value_indexes(
         &self,
         secret: Secret,
         segments: &[Segment],
         doubted: fn(&ValueIndex) -> bool,
     ) -> Result<Vec<Arc<ValueIndex>>, Error> {
-        let mut known = {
-            let known = self.value_indexes.0.lock();
-            Vec::from_iter(segments.iter().map(|segment| known.get(&segment.index()).cloned()))
-        };
-        let unread = segments.iter().copied().enumerate();
-        let unread =
-            Vec::from_iter(unread.filter(|(at, _)| known[*at].as_deref().is_none_or(doubted)));
-        if unread.is_empty() {
-            return Ok(known.into_iter().flatten().collect());
-        }
-        let extents = Vec::from_iter(unread.iter().map(|(_, segment)| segment.index()));
-        let indexes = self.fetch_each(&extents, self.tuning.small_bytes()).await?;
-        let decode = move || {
-            Vec::from_iter(unread.into_iter().zip(indexes).map(|((at, segment), index)| {
-                (at, index.and_then(|index| ValueIndex::new(&secret, &segment, &index)))
-            }))
-        };
-        for (at, decoded) in self.spawner.run(decode).await {
-            let value_index = Arc::new(match decoded {
-                Ok(value_index) => value_index,
-                Err(damage)
-                    if known[at].as_ref().is_some_and(|it| it.damage.as_ref() == Some(&damage)) =>
-                {
-                    continue;
-                }
-                Err(_) => {
-                    let Surviving { blocks, damage } = self.surviving_values(segments[at]).await?;
-                    let blocks = blocks.iter().map(|(key, block)| (&key[..], *block));
-                    ValueIndex { damage, ..ValueIndex::of(&secret, &segments[at], blocks) }
-                }
-            });
-            self.value_indexes.0.lock().insert(segments[at].index(), Arc::clone(&value_index));
-            known[at] = Some(value_index);
+        let mut known = self.value_indexes.known(segments);
+        let unread = (0..segments.len()).filter(|at| known[*at].as_deref().is_none_or(doubted));
+        let mut unread = Vec::from_iter(unread);
+        unread.sort_by_key(|at| segments[*at].object);
+        let objects =
+            Vec::from_iter(unread.chunk_by(|a, b| segments[*a].object == segments[*b].object));
+        for objects in objects.chunks(self.tuning.parallel_requests) {
+            let reads = Vec::from_iter(objects.iter().map(|places| {
+                let unread = places.iter().map(|at| (segments[*at], known[*at].clone()));
+                self.read_from_one_object(secret, unread.collect())
+            }));
+            for (places, read) in objects.iter().zip(join_all(reads).await) {
+                places.iter().zip(read?).for_each(|(at, read)| known[*at] = Some(read));
+            }
         }
         Ok(known.into_iter().flatten().collect())
+    }
+
+    /// Each segment comes with what was known of it before.
+    async fn read_from_one_object(
+        &self,
+        secret: Secret,
+        segments: Vec<(Segment, Option<Arc<ValueIndex>>)>,
+    ) -> Result<Vec<Arc<ValueIndex>>, Error> {
+        let extents = Vec::from_iter(segments.iter().map(|(segment, _)| segment.index()));
+        let indexes = self.fetch_each(&extents, self.tuning.small_bytes()).await?;
+        let decode = move || {
+            Vec::from_iter(segments.into_iter().zip(indexes).map(|((segment, old), index)| {
+                (segment, old, index.and_then(|index| ValueIndex::new(&secret, &segment, &index)))
+            }))
+        };
+        let mut read = Vec::new();
+        for (segment, old, decoded) in self.spawner.run(decode).await {
+            let value_index = match (decoded, old) {
+                (Ok(value_index), _) => Arc::new(value_index),
+                (Err(damage), Some(old)) if old.damage.as_ref() == Some(&damage) => old,
+                (Err(_), _) => {
+                    let Surviving { blocks, damage } = self.surviving_values(segment).await?;
+                    let blocks = blocks.iter().map(|(key, block)| (&key[..], *block));
+                    Arc::new(ValueIndex { damage, ..ValueIndex::of(&secret, &segment, blocks) })
+                }
+            };
+            self.value_indexes.own.lock().insert(segment.index(), Arc::clone(&value_index));
+            read.push(value_index);
+        }
+        Ok(read)
     }
 
     /// Reads a segment's index, or else goes through its blocks. Every error is transient.

@@ -6,6 +6,9 @@
 //! names. The [value indexes](crate::value_index) then find it with one ranged read, and its hash
 //! is checked. Since only the right value has that hash, a search can pass over damaged segments.
 //!
+//! For the same reason it can begin with the indexes that are known, and even with an old manifest. An inherited
+//! stack has hundreds of others, which are read newest first, and only until the value is found.
+//!
 //! A request costs as much as reading tens of kilobytes. So a short value can be fetched with its
 //! neighbours, which lets a new owner get many short values in few requests.
 
@@ -17,7 +20,7 @@ use epochwright_engine::{Absent, Found, kind};
 use crate::fetch::Extent;
 use crate::segment::{Blocks, Segment};
 use crate::value_index::{ValueIndex, key_hash};
-use crate::{Error, Writer};
+use crate::{Error, Part, Snapshots, Writer};
 
 impl Writer {
     /// Returns the value, and perhaps some of its neighbours. The neighbours may be out of date.
@@ -30,10 +33,10 @@ impl Writer {
         with_neighbours: bool,
     ) -> Result<Vec<Found>, Error> {
         loop {
-            let stacks = |state: &crate::writer::State| {
-                state.manifest.partitions[&wanted.partition].get(&kind::FIELD).cloned()
-            };
-            let stack = stacks(&self.state.lock()).unwrap_or_default();
+            let stack = self.stack_of(wanted).expect("the manifest has the partition");
+            if let Some(found) = self.seek_while_learning(&stack, wanted, with_neighbours).await? {
+                return Ok(found);
+            }
             let mut found = self.seek(&stack, wanted, with_neighbours, |_| false).await;
             if found.as_ref().is_err_and(|error| !error.is_outage()) {
                 // Segments were merged meanwhile, and clean-up may have deleted the inputs.
@@ -47,6 +50,97 @@ impl Writer {
         }
     }
 
+    /// Takes one request at most, and works whatever the manifest's age.
+    pub(crate) async fn guess_value(
+        &self,
+        wanted: &Absent,
+        with_neighbours: bool,
+    ) -> Result<Option<Vec<Found>>, Error> {
+        let known = self.snapshots.value_indexes.known(&self.stack_of(wanted).unwrap_or_default());
+        match self.newest_block(&known, wanted, with_neighbours) {
+            Some(extent) => self.try_block(extent, wanted).await,
+            None => Ok(None),
+        }
+    }
+
+    fn stack_of(&self, wanted: &Absent) -> Option<Vec<Segment>> {
+        let manifest = &self.state.lock().manifest;
+        Some(
+            manifest
+                .partitions
+                .get(&wanted.partition)?
+                .get(&kind::FIELD)
+                .cloned()
+                .unwrap_or_default(),
+        )
+    }
+
+    fn newest_block(
+        &self,
+        known: &[Option<Arc<ValueIndex>>],
+        wanted: &Absent,
+        with_neighbours: bool,
+    ) -> Option<Extent> {
+        let (hash, window) = (key_hash(&self.secret, &wanted.key), self.window(with_neighbours));
+        known.iter().flatten().rev().find_map(|it| Some(it.around(it.find(hash).next()?, window)))
+    }
+
+    fn window(&self, with_neighbours: bool) -> u64 {
+        if with_neighbours { self.snapshots.tuning.neighbourhood_bytes() } else { 1 }
+    }
+
+    /// The block may be out of date or deleted, so this neither repairs nor reports damage.
+    async fn try_block(
+        &self,
+        extent: Extent,
+        wanted: &Absent,
+    ) -> Result<Option<Vec<Found>>, Error> {
+        let Snapshots { store, spawner, .. } = self.snapshots.for_values();
+        let (name, part) = (extent.object.to_string(), Part::Range(extent.offset..extent.end()));
+        match store.get_confirmed(&name, part).await {
+            Ok(bytes) if bytes.len() as u64 == extent.bytes => {
+                let wanted = wanted.clone();
+                Ok(spawner.run(move || decode(extent, &bytes, &wanted)).await.unwrap_or(None))
+            }
+            Err(error) if error.is_outage() => Err(error),
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns `None` once all of the stack's indexes are known. Only one lookup reads a partition's
+    /// indexes, while the others wait to see what it has learnt.
+    async fn seek_while_learning(
+        &self,
+        stack: &[Segment],
+        wanted: &Absent,
+        with_neighbours: bool,
+    ) -> Result<Option<Vec<Found>>, Error> {
+        let (indexes, mut tried) = (&self.snapshots.value_indexes, None);
+        let unknown = |known: &[Option<_>]| {
+            let unknown = stack.iter().zip(known).rev().filter(|(_, known)| known.is_none());
+            Vec::from_iter(unknown.take(self.snapshots.tuning.parallel_requests).map(|it| *it.0))
+        };
+        // Compaction makes the cache forget the segments that it replaces, so this could otherwise go on for ever.
+        for _ in 0..stack.len() {
+            let known = indexes.known(stack);
+            let next = unknown(&known);
+            if next.is_empty() {
+                break;
+            }
+            let block = self.newest_block(&known, wanted, with_neighbours);
+            if let Some(block) = block.filter(|it| tried.replace(*it) != Some(*it))
+                && let Some(found) = self.try_block(block, wanted).await?
+            {
+                return Ok(Some(found));
+            }
+            let _turn = indexes.turn(wanted.partition).await;
+            if next == unknown(&indexes.known(stack)) {
+                self.snapshots.for_indexes().value_indexes(self.secret, &next).await?;
+            }
+        }
+        Ok(None)
+    }
+
     async fn seek(
         &self,
         stack: &[Segment],
@@ -54,8 +148,7 @@ impl Writer {
         with_neighbours: bool,
         doubted: fn(&ValueIndex) -> bool,
     ) -> Result<Vec<Found>, Error> {
-        let (snapshots, hash) = (&self.snapshots, key_hash(&self.secret, &wanted.key));
-        let window = if with_neighbours { snapshots.tuning.neighbourhood_bytes() } else { 1 };
+        let (hash, window) = (key_hash(&self.secret, &wanted.key), self.window(with_neighbours));
         let mut damage = None;
         for value_index in self.value_indexes_of(wanted, stack, doubted).await?.iter().rev() {
             for block in Vec::from_iter(value_index.find(hash)) {
@@ -87,20 +180,23 @@ impl Writer {
         extent: Extent,
         wanted: &Absent,
     ) -> Result<Option<Vec<Found>>, Error> {
-        let (bytes, wanted) = (self.snapshots.get_without_mirror(extent).await?, wanted.clone());
+        let bytes = self.snapshots.for_values().get_without_mirror(extent).await?;
+        let wanted = wanted.clone();
         self.snapshots.spawner.run(move || decode(extent, &bytes, &wanted)).await
     }
 
-    /// Only one lookup reads a partition's indexes, while the others wait for it.
     async fn value_indexes_of(
         &self,
         wanted: &Absent,
         stack: &[Segment],
         doubted: fn(&ValueIndex) -> bool,
     ) -> Result<Vec<Arc<ValueIndex>>, Error> {
-        let turns = Arc::clone(self.state.lock().index_reads.entry(wanted.partition).or_default());
-        let _turn = turns.lock().await;
-        self.snapshots.read_value_indexes(self.secret, stack, doubted).await
+        let known = self.snapshots.value_indexes.known(stack);
+        if known.iter().all(|it| it.as_deref().is_some_and(|it| !doubted(it))) {
+            return Ok(known.into_iter().flatten().collect());
+        }
+        let _turn = self.snapshots.value_indexes.turn(wanted.partition).await;
+        self.snapshots.for_indexes().read_value_indexes(self.secret, stack, doubted).await
     }
 }
 

@@ -33,8 +33,6 @@ pub(crate) struct State {
     /// The manifest that the next checkpoint builds on. Every object that it names has been stored.
     pub manifest: Manifest,
     pub policy: Policy,
-    /// A lock for each partition, held while its value indexes are read.
-    pub index_reads: BTreeMap<PartitionId, Arc<futures::lock::Mutex<()>>>,
     superseded: Superseded,
     staged: Option<Epoch>,
     pub stored: Option<Epoch>,
@@ -93,8 +91,8 @@ impl Snapshots {
         let salt = Salt(view.secret.hash(&manifest.incarnation.unwrap_or(0).to_le_bytes()) as u32);
         self.value_indexes.keep_only(&manifest);
         let policy = Policy::new(self.tuning, epoch);
-        let (index_reads, superseded) = Default::default();
-        let state = State { manifest, policy, index_reads, superseded, staged: None, stored: None };
+        let superseded = Superseded::new();
+        let state = State { manifest, policy, superseded, staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));
         Writer {
             snapshots: self.clone(),

@@ -22,6 +22,7 @@ mod s3_pace;
 #[cfg(feature = "s3")]
 mod s3_versions;
 mod threads;
+mod yielding;
 
 use std::sync::Arc;
 use std::time::Duration;

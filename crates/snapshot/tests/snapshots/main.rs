@@ -4,6 +4,7 @@ mod backup;
 mod bounds;
 mod clean;
 mod cluster;
+mod cold_reads;
 mod damage;
 mod empty_listing;
 mod expiry;

@@ -12,11 +12,11 @@ use std::sync::mpsc;
 use crate::cluster::{Cluster, NO_PARITY};
 
 /// An entity's key and a field's ID, behind a kind.
-fn key(kind: &str, entity: u32) -> Vec<u8> {
+pub(crate) fn key(kind: &str, entity: u32) -> Vec<u8> {
     format!("{kind}type{entity:05}\x01\0\0\0").into()
 }
 
-fn absent(entity: u32, value: &[u8]) -> Absent {
+pub(crate) fn absent(entity: u32, value: &[u8]) -> Absent {
     let length = u32::try_from(value.len()).unwrap();
     let value_id = [&length.to_le_bytes()[..], blake3::hash(value).as_bytes()].concat();
     let mut partition = Partition::empty(0, Secret::PUBLIC);

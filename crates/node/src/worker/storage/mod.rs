@@ -95,7 +95,8 @@ impl Storage {
         let mut sizes = epochwright_snapshot::Tuning::default();
         let slices = settings.load_bytes / sizes.slice_bytes as usize;
         sizes.parallel_groups = (slices / TUNING.store.parallel_load_parts).max(1);
-        let snapshots = Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes);
+        let snapshots =
+            Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes).saving_first();
         let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
         let retry = Retry(settings.retry_pause);
         let (saver, lookups, fetches, loads, clean) = Default::default();
