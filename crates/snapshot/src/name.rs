@@ -7,6 +7,8 @@ use epochwright_cluster::{Checkpoint, ViewNumber};
 use epochwright_engine::{Epoch, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::Listed;
+
 /// Counts one writer's compactions, from 0.
 pub(crate) type JobNumber = u64;
 
@@ -114,6 +116,16 @@ impl ObjectName {
 /// The name that a [listed](crate::Listed) file has, or will have once its PUT is finished.
 pub(crate) fn without_put_number(listed: &str) -> &str {
     listed.split_once('#').map_or(listed, |(name, _)| name)
+}
+
+/// If these sorted names end in a view before `since`, and show a checkpoint of it, returns a name just behind that view's.
+pub(crate) fn end_of_older_view(page: &[Listed], since: ViewNumber) -> Option<String> {
+    let last = &page.last()?.name;
+    let view = ObjectName::of_listed(last).filter(|it| it.view < since)?.view;
+    let mut names = page.iter().filter_map(|it| ObjectName::of_listed(&it.name));
+    let has_checkpoint =
+        names.any(|it| it.view == view && matches!(it.origin, Origin::Checkpoint { .. }));
+    last.split_once("-w").filter(|_| has_checkpoint).map(|(start, _)| format!("{start}-x"))
 }
 
 const MIRROR: &str = "mirror-";

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_cluster::ViewNumber;
 
 use crate::{Error, Listed, ObjectStore, Part, Writer};
 
@@ -25,6 +26,10 @@ impl ObjectStore for Sceptical {
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
         self.0.list().await
+    }
+
+    async fn list_since(&self, view: ViewNumber) -> Result<Vec<Listed>, Error> {
+        self.0.list_since(view).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Error> {

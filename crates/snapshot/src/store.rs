@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_cluster::ViewNumber;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -27,6 +28,11 @@ pub trait ObjectStore: Send + Sync + 'static {
 
     /// Every object, in any order.
     async fn list(&self) -> Result<Vec<Listed>, Error>;
+
+    /// The same, but of each view before this one it may leave out all except one object of a checkpoint.
+    async fn list_since(&self, _: ViewNumber) -> Result<Vec<Listed>, Error> {
+        self.list().await
+    }
 
     /// Succeeds also if there is no such object.
     async fn delete(&self, name: &str) -> Result<(), Error>;

@@ -235,6 +235,25 @@ async fn an_empty_continuation_token_does_not_begin_the_listing_again() {
 }
 
 #[tokio::test]
+async fn a_listing_since_a_view_goes_on_behind_an_older_one() {
+    let (address, heads, _keys) = serve_bucket(|head| {
+        let fields = match head.contains("start-after") {
+            false => {
+                "<IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken>\
+                 <Contents><Key>v000001-w000-e000000000001.checkpoint</Key><Size>1</Size>\
+                 <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+            }
+            true => "<IsTruncated>false</IsTruncated>",
+        };
+        assert!(!head.contains("continuation-token"), "{head}");
+        (200, "etag: 1", format!("<ListBucketResult>{fields}</ListBucketResult>"))
+    });
+    assert_eq!(connect(&address).list_since(2).await.unwrap().len(), 1);
+    let last = heads.try_iter().last().unwrap();
+    assert!(last.contains("start-after=v000001-x"), "{last}");
+}
+
+#[tokio::test]
 async fn a_put_names_the_hash_of_its_body() {
     let (store, heads) = bucket_that_answers(200, "");
     store.put("a", "abc".into()).await.unwrap();

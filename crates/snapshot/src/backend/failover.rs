@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_cluster::ViewNumber;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -39,6 +40,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::advance::Advance;
 use super::read_window::ReadWindow;
 use crate::insistent::insist;
+use crate::name::end_of_older_view;
 use crate::store::SAMPLE;
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part, claim};
@@ -102,11 +104,19 @@ pub(super) struct Failover {
     is_claimed: AtomicBool,
 }
 
+/// Where a page begins.
+#[derive(Clone, Copy)]
+pub(super) enum Start<'a> {
+    First,
+    Token(&'a str),
+    After(&'a str),
+}
+
 /// Lists a store one request at a time.
 #[async_trait]
 pub(super) trait ListPages: Send + Sync {
     /// Returns a page, and the token of the next one. Any gateway accepts that token.
-    async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error>;
+    async fn page(&self, start: Start<'_>) -> Result<(Vec<Listed>, Option<String>), Error>;
 }
 
 /// The two ways to use one gateway.
@@ -455,12 +465,23 @@ impl ObjectStore for Failover {
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
+        self.list_since(0).await
+    }
+
+    async fn list_since(&self, view: ViewNumber) -> Result<Vec<Listed>, Error> {
         // Each page is hedged by itself. A whole listing can take minutes, so it would always look
         // late, and every gateway would be asked for all of it.
-        let (mut listed, mut token) = (Vec::new(), None::<String>);
+        let (mut listed, mut token, mut after) = (Vec::new(), None::<String>, None::<String>);
+        let mut can_skip = true;
         loop {
-            let ask = || self.hedged_request(PAGE_BYTES, |it| it.pages.page(token.as_deref()));
-            let (page, next) = if token.is_some() { insist(ask).await? } else { ask().await? };
+            let start = after.as_deref().map(Start::After).or(token.as_deref().map(Start::Token));
+            let ask = || {
+                self.hedged_request(PAGE_BYTES, |it| it.pages.page(start.unwrap_or(Start::First)))
+            };
+            let (page, next) = if start.is_some() { insist(ask).await? } else { ask().await? };
+            // Some services list in no order, or begin again when they are given a name.
+            can_skip &= after.iter().chain(page.iter().map(|it| &it.name)).is_sorted();
+            after = end_of_older_view(&page, view).filter(|_| can_skip);
             listed.extend(page);
             if next.is_none() {
                 return Ok(listed);
@@ -521,12 +542,63 @@ mod tests {
     /// Each page has one object.
     #[async_trait]
     impl ListPages for Fake {
-        async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error> {
+        async fn page(&self, start: Start<'_>) -> Result<(Vec<Listed>, Option<String>), Error> {
             let mut rest = self.reach().await?.list().await?;
-            rest.retain(|object| Some(&object.name[..]) > token);
+            if let Start::Token(name) | Start::After(name) = start {
+                rest.retain(|object| &object.name[..] > name);
+            }
             let first = rest.into_iter().min();
             let token = first.as_ref().map(|object| object.name.clone());
             Ok((first.into_iter().collect(), token))
+        }
+    }
+
+    /// Knows only tokens.
+    struct Plain(Fake);
+
+    #[async_trait]
+    impl ListPages for Plain {
+        async fn page(&self, start: Start<'_>) -> Result<(Vec<Listed>, Option<String>), Error> {
+            self.0.page(if matches!(start, Start::After(_)) { Start::First } else { start }).await
+        }
+    }
+
+    /// View 1 has 200 objects and as many mirrors, and each page takes 100 ms. Returns the newest epoch for a
+    /// log in view 447, and the number of pages.
+    async fn inspect(more: &[&str], can_skip: bool) -> (u64, u128) {
+        let (store, secret) = (Arc::<MemoryStore>::default(), epochwright_engine::Secret::PUBLIC);
+        let snapshots = |store: Arc<dyn ObjectStore>| {
+            crate::Snapshots::new(store, Arc::new(crate::InlineSpawner), Default::default())
+        };
+        snapshots(store.clone()).claim(secret).await.unwrap();
+        let old = (0..200).map(|it| format!("v000001-w{:03}-e{it:012}.checkpoint", it / 10));
+        let old = old.flat_map(|name| [crate::name::mirror_of(&name), name]);
+        for name in old.chain(more.iter().map(|it| it.to_string())) {
+            store.put(&name, Bytes::new()).await.unwrap();
+        }
+        let pages = Fake(store.clone(), Some(Duration::from_millis(100)));
+        let pages: Arc<dyn ListPages> =
+            if can_skip { Arc::new(pages) } else { Arc::new(Plain(pages)) };
+        let failover = Arc::new(Failover::new(vec![(store, pages)]));
+        let (snapshots, began) = (snapshots(failover).through(crate::Sceptical), Instant::now());
+        (snapshots.newest_epoch(secret, 447).await.unwrap(), began.elapsed().as_millis() / 100)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_process_skips_the_objects_of_old_views_and_finds_every_later_epoch() {
+        let logged = "v000447-w000-e000000000500.checkpoint";
+        for later in [
+            "v000447-w095-e000000000900.checkpoint",
+            "mirror-v000448-w003-e000000000900.checkpoint",
+            "v1000000-w000-e000000000900.checkpoint",
+            // Another history, such as that of a restored cluster.
+            "v000030-w001-e000000000900.checkpoint",
+        ] {
+            let names = [logged, "v000030-w000-j00000000-0000.merged", later];
+            let (epoch, pages) = inspect(&names, true).await;
+            assert!(epoch == 900 && pages <= 10, "{later}: epoch {epoch} after {pages} pages");
+            let (epoch, pages) = inspect(&names, false).await;
+            assert!(epoch == 900 && pages > 400, "{later}: epoch {epoch} after {pages} pages");
         }
     }
 
@@ -535,9 +607,9 @@ mod tests {
 
     #[async_trait]
     impl ListPages for Flaky {
-        async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error> {
+        async fn page(&self, start: Start<'_>) -> Result<(Vec<Listed>, Option<String>), Error> {
             match self.1.fetch_add(1, Ordering::Relaxed) % 2 {
-                0 => self.0.page(token).await,
+                0 => self.0.page(start).await,
                 _ => Err(Error::unavailable("busy")),
             }
         }

@@ -12,7 +12,7 @@ use object_store::prefix::PrefixStore;
 
 use super::adapter::Adapter;
 use super::address::Bucket;
-use super::failover::{Endpoint, Failover, ListPages};
+use super::failover::{Endpoint, Failover, ListPages, Start};
 use super::s3_answers::CheckingConnector;
 use super::s3_keys;
 use super::s3_versions::Versions;
@@ -78,11 +78,17 @@ struct Listing {
 
 #[async_trait]
 impl ListPages for Listing {
-    async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error> {
+    async fn page(&self, start: Start<'_>) -> Result<(Vec<Listed>, Option<String>), Error> {
         let prefix = (!self.folder.as_ref().is_empty()).then(|| format!("{}/", self.folder));
+        let (page_token, offset) = match start {
+            Start::First => (None, None),
+            Start::Token(token) => (Some(token.into()), None),
+            Start::After(name) => (None, Some(prefix.clone().unwrap_or_default() + name)),
+        };
         let options = PaginatedListOptions {
             delimiter: Some("/".into()),
-            page_token: token.map(String::from),
+            page_token,
+            offset,
             ..PaginatedListOptions::default()
         };
         let page = self.service.list_paginated(prefix.as_deref(), options).await;

@@ -140,17 +140,19 @@ impl Storage {
         });
     }
 
-    pub(super) fn inspect(&self, secret: Secret) {
+    pub(super) fn inspect(&self, secret: Secret, view: ViewNumber) {
         let (snapshots, retry) = (self.snapshots.snapshots.through(Sceptical), self.retry);
         let (store, room) = (Arc::clone(&self.store), self.store_bytes.map(|_| self.room.clone()));
         self.inbox.detach(|inbox| async move {
+            let began = tokio::time::Instant::now();
             if let Some(room) = room {
                 let listed = retry.until_available(|| store.list()).await.unwrap_or_default();
                 room.send_modify(|it| it.found(listed.iter().map(|it| it.bytes).sum()));
                 let is_short = room.borrow().stops_input(false);
                 inbox.tell(Event::StoreShort(is_short)).await;
             }
-            let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
+            let newest = retry.until_available(|| snapshots.newest_epoch(secret, view)).await;
+            tracing::info!(took = ?began.elapsed(), "listed the store, as a worker must before it joins");
             inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
         });
     }
