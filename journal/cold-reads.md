@@ -45,9 +45,9 @@ The mock has no gateways, so the old window and its copies are not in it.
 | | the longest checkpoint | cold reads a second |
 |---|--:|--:|
 | without the window | until the reads ended, after 30 s | 399 |
-| with it | 0.8 s | 372 |
+| with it | 0.9 s | 373 |
 
-Our first rule called any upload late after half a second. A distant store whose uploads always take longer then got 23 reads a second. Now late also means twice the quickest so far.
+Our first rule called any upload late after half a second. A distant store whose uploads always take longer then got 23 reads a second. Now late also means twice the quickest so far, and it gets 1,600.
 
 ## Why the purchases were refused
 
@@ -83,3 +83,7 @@ But it need not be the cause, since other things fit too:
 ## For the next whole sale
 
 Record the calls that ran for each function, and which flows are throttled. Run one peak with only rewrites and one with only reads, to tell the causes apart.
+
+## What is tested
+
+The snapshot crate's tests pass, except that the one with Ceph was not run. The gateway's change, the simulator and the tests with real processes have not run.
