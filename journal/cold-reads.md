@@ -86,4 +86,7 @@ Record the calls that ran for each function, and which flows are throttled. Run 
 
 ## What is tested
 
-The snapshot crate's tests pass, except that the one with Ceph was not run. The gateway's change, the simulator and the tests with real processes have not run.
+The tests of the snapshot crate, the gateway's unit tests and the simulator's usual ones pass. Eight of the nine new tests fail without their changes. The other guards distant stores against the new window.
+With 200 segments, the old code took 202 requests for a first read after a handover, also on the worker that had written them, and 3 for a read after each later checkpoint.
+
+No test with real processes or with Ceph has run, and the simulator does not use the window. The planted bugs were not run.
