@@ -59,7 +59,7 @@ A restarted worker was evicted, so its home view is young and has few objects. I
 
 ## What is untested
 
-- The coordinators' tests, the snapshots' tests and the simulator's 44 quick ones pass unchanged. The simulator's slow tests and those with real processes have not run, and the worker's part has only been compiled.
+- The coordinators' tests, the snapshots' tests and the simulator's 44 quick ones pass unchanged. Of the simulator's slow tests, one was stopped unfinished after 110 s. The others and those with real processes have not run, and the worker's part has only been compiled.
 - Neither change has run on virtual machines, and `start-after` has run against no real Ceph or S3.
 - The simulator's store lists everything, so it does not test the skips. Neither change has a planted bug.
 
