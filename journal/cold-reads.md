@@ -89,4 +89,5 @@ Record the calls that ran for each function, and which flows are throttled. Run 
 The tests of the snapshot crate, the gateway's unit tests and the simulator's usual ones pass. Eight of the nine new tests fail without their changes. The other guards distant stores against the new window.
 With 200 segments, the old code took 202 requests for a first read after a handover, also on the worker that had written them, and 3 for a read after each later checkpoint.
 
+Ten of the simulator's twelve long tests passed, and the other two were stopped unfinished, among them `two_thousand_seeds_keep_every_promise`.
 No test with real processes or with Ceph has run, and the simulator does not use the window. The planted bugs were not run.
