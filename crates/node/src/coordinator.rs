@@ -162,6 +162,7 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
             }
             HeartbeatAnswer {
                 wants_cpu_probe: coordinator.wants_cpu_probes(),
+                wants_store_probes: coordinator.wants_store_probes(),
                 wants_large_test: coordinator.wants_large_test(incarnation),
                 time,
             }

@@ -68,12 +68,21 @@ async fn listen(
         let mut coordinator = me.coordinator.borrow_mut();
         match word {
             Received::Heartbeat(heartbeat) => {
-                let member = heartbeat.member.clone();
+                let (member, rests) = (heartbeat.member.clone(), heartbeat.self_check.rests);
                 coordinator.heartbeat(world.scheduler.now(), heartbeat);
                 if let Some(bytes) = coordinator.wants_large_test(member.incarnation)
                     && let Some(worker) = world.live_worker(machine_of(&member))
                 {
                     worker.liveness.borrow_mut().large_test_wanted(bytes);
+                }
+                if rests
+                    && coordinator.wants_store_probes()
+                    && let Some(worker) = world.live_worker(machine_of(&member))
+                {
+                    let to = Node::Worker(machine_of(&member));
+                    world.send(me.node, to, move || {
+                        worker.liveness.borrow_mut().store_probes_wanted()
+                    });
                 }
             }
             Received::Closed { incarnation, beat } => coordinator.disconnected(incarnation, beat),

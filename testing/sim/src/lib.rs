@@ -43,6 +43,8 @@ mod parts;
 mod pieces;
 mod poison;
 mod reads;
+#[cfg(test)]
+mod rest;
 mod restores;
 mod scenario;
 mod scheduler;

@@ -92,6 +92,13 @@ pub struct Cut {
     pub is_legacy: bool,
 }
 
+impl Cut {
+    /// Whether its epoch is known to have had no input, and to have written nothing.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.inputs.is_empty() && self.outputs.as_ref().is_some_and(Vec::is_empty)
+    }
+}
+
 /// How the epoch before a cut's own coped with its input. It steers only the choice of owners.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

@@ -249,6 +249,11 @@ impl Coordinator {
         self.detector.wants_cpu_probes || self.owners.laggards.wants_cpu_probes
     }
 
+    /// Whether workers must not rest, so that one's missed probes of the store can be compared with theirs.
+    pub fn wants_store_probes(&self) -> bool {
+        self.detector.wants_store_probes
+    }
+
     /// The size of the late part for which this worker should test the store, if any.
     pub fn wants_large_test(&self, incarnation: u64) -> Option<u64> {
         self.detector.large_test(incarnation)

@@ -83,6 +83,9 @@ pub struct Condition {
     /// Its last epoch could take no new calls. Only its own tests of the store depend on that.
     #[serde(skip)]
     pub is_input_stopped: bool,
+    /// It is a member of a cluster that has long been idle. Only its own probes of the store depend on that.
+    #[serde(skip)]
+    pub is_at_rest: bool,
 }
 
 impl Condition {
@@ -117,6 +120,8 @@ pub struct SelfCheck {
     pub has_missed_log_probe: bool,
     pub has_missed_store_probe: bool,
     pub has_missed_store_test: bool,
+    /// It leaves out most probes of the store, so it only assumes that it still reaches that.
+    pub rests: bool,
     pub store_test: StoreTest,
     /// The test that a coordinator has asked for during the checkpoint in flight, or the recovery.
     pub large_test: StoreTest,
@@ -192,6 +197,8 @@ impl Heartbeat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatAnswer {
     pub wants_cpu_probe: bool,
+    /// Some worker has missed a probe of the store, so none should rest.
+    pub wants_store_probes: bool,
     /// The size of a late part, for which this member should test the store.
     pub wants_large_test: Option<u64>,
     /// The cluster's time, if this coordinator [carries](crate::time::CarriedTime) it.

@@ -134,6 +134,11 @@ pub struct Liveness {
     /// When the engine's thread was last seen in each state.
     engine: BTreeMap<EngineState, Duration>,
     store_tests: StoreTests,
+    is_cluster_at_rest: bool,
+    rests: bool,
+    /// When its last probe of the store began, and until when a coordinator wants every one.
+    store_probed: Duration,
+    probes_store_until: Duration,
     lacks_gateway: bool,
 }
 
@@ -234,7 +239,7 @@ impl Liveness {
         let is_cut_off = now - answered >= TUNING.detection.blocking;
         let is_cut_off = (std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off)
             .then_some(is_cut_off);
-        self.last_tick = now;
+        (self.last_tick, self.is_cluster_at_rest) = (now, condition.is_at_rest);
         let sleep = self.clock.sleep;
         Tick {
             ping,
@@ -326,6 +331,35 @@ impl Liveness {
         self.is_cpu_probe_wanted |= wants_cpu_probe;
     }
 
+    /// Call it whenever a probe of the service is due. Returns whether to make it.
+    ///
+    /// While the cluster rests and nothing is late, most probes of the store are left out, and count as answered.
+    /// So a loss that begins during the rest is timed from the probe that meets it.
+    pub fn begin_probe(&mut self, now: Duration, service: Service) -> bool {
+        if service != Service::Store {
+            return true;
+        }
+        let now = self.clock.read(now);
+        self.rests = self.is_cluster_at_rest
+            && !self.store_tests.is_needed
+            && now >= self.probes_store_until
+            && self.reached.get(&service) >= Some(&self.store_probed);
+        // Workers differ, so that one of them soon meets an outage.
+        let percent = 75 + (self.me.incarnation % 26) as u32;
+        let is_due =
+            !self.rests || now >= self.store_probed + TUNING.detection.rest * percent / 100;
+        if is_due {
+            self.store_probed = now;
+        } else {
+            self.reached.insert(service, now);
+        }
+        is_due
+    }
+
+    pub fn store_probes_wanted(&mut self) {
+        self.probes_store_until = self.last_tick + TUNING.detection.calm;
+    }
+
     pub fn service_answered(&mut self, now: Duration, service: Service) {
         self.reached.insert(service, self.clock.read(now));
     }
@@ -405,6 +439,7 @@ impl Liveness {
             has_missed_log_probe: !has_answered(Service::Log, 1.5),
             has_missed_store_probe: !has_answered(Service::Store, 1.5),
             has_missed_store_test: self.store_tests.has_missed_one(now),
+            rests: self.rests,
             lost_time: self.lost_time(),
             store_test: self.store_tests.result(now),
             large_test: self.store_tests.large_result(condition),

@@ -29,7 +29,7 @@ pub(super) struct StoreTests {
     /// The last finished epoch and the checkpoint in flight, each with the time when it changed.
     epoch: (Option<Epoch>, Duration),
     checkpoint: (Option<Epoch>, Duration),
-    is_needed: bool,
+    pub(super) is_needed: bool,
     next: Duration,
     /// The start of the first test since the last that passed.
     unanswered_since: Option<Duration>,

@@ -41,12 +41,19 @@ pub(super) struct Context {
     pub(super) keeper: Keeper,
     /// Handovers are likely, and the cache of large values had room at the last checkpoint.
     pub(super) standbys_keep_values: bool,
+    /// When it last read a view, or a cut with input or writes.
+    pub(super) worked_at: Duration,
     pub(super) effects: VecDeque<Effect>,
     /// What the running epoch has taken here. That goes to the gateways with its replies.
     pub(super) taken: Vec<TakenRecord>,
 }
 
 impl Context {
+    /// Whether the cluster has been idle for so long that it should spare the store.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.now.elapsed >= self.worked_at + crate::TUNING.detection.rest
+    }
+
     pub(super) fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {
         engine.retain(settings.retention);
         let effects = VecDeque::from([Effect::OpenControl]);
@@ -59,6 +66,7 @@ impl Context {
             disk: None,
             keeper: Keeper::default(),
             standbys_keep_values: false,
+            worked_at: Duration::ZERO,
             effects,
             taken: Vec::new(),
         }

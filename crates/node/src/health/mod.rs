@@ -220,12 +220,17 @@ impl HealthReporter {
         let shared = Arc::clone(&self.shared);
         self.runtime.spawn(async move {
             loop {
-                let (shared, probe) = (Arc::clone(&shared), probe());
-                tokio::spawn(async move {
-                    if timeout(limit, probe).await == Ok(true) {
-                        shared.liveness.lock().service_answered(shared.started.elapsed(), service);
-                    }
-                });
+                if shared.liveness.lock().begin_probe(shared.started.elapsed(), service) {
+                    let (shared, probe) = (Arc::clone(&shared), probe());
+                    tokio::spawn(async move {
+                        if timeout(limit, probe).await == Ok(true) {
+                            shared
+                                .liveness
+                                .lock()
+                                .service_answered(shared.started.elapsed(), service);
+                        }
+                    });
+                }
                 sleep(interval).await;
             }
         });
@@ -343,10 +348,17 @@ impl Shared {
             let heartbeat = heartbeats.borrow_and_update().clone();
             let sent = crate::now(*ORIGIN);
             if let Ok((answer, round_trip)) = connection.request(heartbeat).await
-                && let Ok(HeartbeatAnswer { wants_cpu_probe, wants_large_test, time }) =
-                    HeartbeatAnswer::decode(&answer)
+                && let Ok(HeartbeatAnswer {
+                    wants_cpu_probe,
+                    wants_store_probes,
+                    wants_large_test,
+                    time,
+                }) = HeartbeatAnswer::decode(&answer)
             {
                 self.liveness.lock().coordinator_answered(round_trip, wants_cpu_probe);
+                if wants_store_probes {
+                    self.liveness.lock().store_probes_wanted();
+                }
                 if let Some(bytes) = wants_large_test {
                     self.liveness.lock().large_test_wanted(bytes);
                 }

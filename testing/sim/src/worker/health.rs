@@ -77,7 +77,11 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
         let misses_a_leader = service == Service::Log
             && world.network.borrow().troubles.contains(&NetworkFault::NoInput(me.node));
         let round_trip = world.round_trip(me.node, node);
-        if round_trip.is_some() && !misses_a_leader {
+        let is_probed = liveness.begin_probe(now, service);
+        if is_probed && service == Service::Store {
+            me.store_probes.update(|count| count + 1);
+        }
+        if is_probed && round_trip.is_some() && !misses_a_leader {
             liveness.service_answered(now, service);
         }
         if service == Service::Store

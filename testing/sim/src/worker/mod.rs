@@ -71,6 +71,7 @@ pub(crate) struct Process {
     subscribers: RefCell<Vec<oneshot::Sender<()>>>,
     /// By the number of a peer's request for a copy, where its message goes.
     copy_answers: RefCell<Vec<Option<oneshot::Sender<Vec<u8>>>>>,
+    pub(crate) store_probes: Cell<u32>,
     pub(crate) standbys: Cell<StandbyCount>,
     pub(crate) last_recovery: Cell<RecoveryTimes>,
 }
@@ -196,6 +197,7 @@ impl World {
             feed: Feed::new(self.config.feed_bytes).into(),
             subscribers: RefCell::default(),
             copy_answers: RefCell::default(),
+            store_probes: Cell::default(),
             standbys: Cell::default(),
             last_recovery: Cell::default(),
             tasks: RefCell::default(),

@@ -80,6 +80,8 @@ pub(super) struct Detector {
     earlier_stalls: BTreeMap<Case, Duration>,
     /// Whether some member's CPU probe must be compared with new ones of the others.
     pub(super) wants_cpu_probes: bool,
+    /// Whether some worker's missed probe of the store must be compared with those of the others.
+    pub(super) wants_store_probes: bool,
 }
 
 impl Detector {
@@ -94,6 +96,8 @@ impl Detector {
         // A team that has handed over goes by pings alone, since probes would disturb its owners.
         let is_probed = health.is_at_home() || health.view.is_some_and(|it| it.teams.is_empty());
         self.wants_cpu_probes = is_probed && baseline.wants_cpu_probes();
+        self.wants_store_probes =
+            health.heard.iter().any(|it| it.self_check.has_missed_store_probe);
         found.retain(|it| it.symptom.evidence != Evidence::LostTime || is_probed);
         found.extend(self.waits.examine(now, health));
         self.testers.observe(now, health);

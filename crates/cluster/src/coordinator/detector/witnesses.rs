@@ -46,6 +46,8 @@ pub(super) struct Witnesses(BTreeMap<u64, [History; SHAREABLE.len()]>);
 #[derive(Debug, Default)]
 struct History {
     known_since: Duration,
+    /// When it last left out its probes. It is no witness for the time before, but has not failed either.
+    rested: Duration,
     failing_since: Option<Duration>,
     /// The share of the recent time in which it has failed, as of `recorded`. Only the start of an outage counts.
     flakiness: f32,
@@ -80,6 +82,12 @@ impl Witnesses {
             let new = || SHAREABLE.map(|_| History { known_since: now, ..History::default() });
             let histories = self.0.entry(worker).or_insert_with(new).iter_mut();
             histories.zip(results).for_each(|(history, passes)| history.record(now, passes));
+        }
+        // A worker that rests would not know if the store were down.
+        for worker in health.heard.iter().filter(|it| it.self_check.rests) {
+            let histories = self.0.get_mut(&worker.member.incarnation).into_iter().flatten();
+            let of_store = histories.zip(SHAREABLE).filter(|(_, fault)| fault.is_about_store());
+            of_store.for_each(|(history, _)| history.rested = now);
         }
     }
 
@@ -141,8 +149,10 @@ impl Witnesses {
         (worker, symptom): Case,
         since: Duration,
     ) -> bool {
-        let has_failed =
-            |it: &&History| it.witnessed(now, now - since, Standard::Spotless) < now - since;
+        let has_failed = |it: &&History| {
+            let span = now - since.max(it.rested);
+            it.witnessed(now, span, Standard::Spotless) < span
+        };
         let failed = self.others(worker, symptom.fault).filter(has_failed).count();
         failed > self.few()
     }
@@ -191,10 +201,11 @@ impl History {
             Standard::Spotless => 0.0,
         };
         let failures = self.failures.iter().cloned().chain(self.failing_since.map(|it| it..now));
-        let start = failures.fold(self.known_since.max(now - limit), |start, failure| {
-            let within = failure.end.saturating_sub(failure.start.max(start));
-            if within > (now - start).mul_f32(slack) { failure.end } else { start }
-        });
+        let start =
+            failures.fold(self.known_since.max(self.rested).max(now - limit), |start, failure| {
+                let within = failure.end.saturating_sub(failure.start.max(start));
+                if within > (now - start).mul_f32(slack) { failure.end } else { start }
+            });
         // One outage stays below a quarter.
         (now - start).div_f64(f64::from(20.0 * self.flakiness - 4.0).clamp(1.0, 4.0))
     }

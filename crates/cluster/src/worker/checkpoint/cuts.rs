@@ -114,10 +114,7 @@ impl Cuts {
 }
 
 fn is_blank(cut: &Cut) -> bool {
-    cut.inputs.is_empty()
-        && cut.outputs.as_ref().is_some_and(Vec::is_empty)
-        && !cut.takes_checkpoint
-        && cut.checkpoint.is_none()
+    cut.is_idle() && !cut.takes_checkpoint && cut.checkpoint.is_none()
 }
 
 fn written_bytes(output: &Output) -> u64 {

@@ -28,8 +28,10 @@ const CATCH_UP_DIVISOR: u32 = 4;
 /// or of any worker's [`unsaved_bytes`](crate::worker::Settings::unsaved_bytes) is used. The rest is for an
 /// outage of the store. `journal/checkpoints-by-work.md` has the measurements.
 const CHECKPOINT_DIVISOR: u32 = 8;
-/// A checkpoint is also due after this many epochs, since every worker holds their cuts. An idle cluster runs fewer.
+/// A checkpoint is also due after this many epochs, since every worker holds their cuts. A cluster at rest waits for that.
 const CHECKPOINT_EPOCHS: u32 = 500;
+/// At rest, the gap is at most this many times that of an idle cluster.
+const REST_FACTOR: u32 = 10;
 /// Changes wait for a checkpoint at most this fraction of the view's age.
 const VIEW_AGE_DIVISOR: u32 = 2;
 /// The longest time between checkpoints while a command waits for them, whatever gap the
@@ -63,6 +65,8 @@ pub(crate) struct CheckpointSchedule {
     time_since: Duration,
     /// The time taken by the epochs that ran while the last announced checkpoint was in flight.
     backlog: Duration,
+    /// Nothing has changed for long, so the trims have passed the last change.
+    pub(crate) is_at_rest: bool,
     /// An upgrade, or a drain, is waiting for a recent checkpoint.
     pub(crate) is_wanted_for_change: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
@@ -123,6 +127,8 @@ impl CheckpointSchedule {
         } else if self.changed {
             let age = self.last_taken.unwrap_or_default() - self.first_taken.unwrap_or_default();
             (age / VIEW_AGE_DIVISOR).min(settings.max_checkpoint_gap).max(settings.checkpoint_gap)
+        } else if self.is_at_rest {
+            REST_FACTOR * settings.idle_checkpoint_gap
         } else {
             settings.idle_checkpoint_gap
         };
