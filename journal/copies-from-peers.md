@@ -49,6 +49,10 @@ Two changes followed, which we did not measure apart:
 
 The simulator's `--copies` found ten of eleven planted bugs within 150 seeds. It did not find the one that forgets unsaved large values in three minutes, and the engine's test of images does.
 
+Someone else checked the edits to older tests. No limit was loosened, apart from the fault test below.
+Three transcripts decline copies, since they test the store's path. Four were recorded again, and expect the same outcomes with copies.
+Odd seeds decline copies too, so each path has only half of a run's seeds. The kind of poison also goes by the seed's last bit, so only `--copies` has copies beside the poison that kills before a reply.
+
 ## What went wrong
 
 - **A load had also shown that the store was whole.** A move could now end the view in which workers were saving again what the store had lost. So no move is ready while a member reports such a loss.

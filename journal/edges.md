@@ -67,7 +67,9 @@ Someone else read these fixes, and tried them on real processes at e1c15aa3, onc
 Streams keep a gateway for 5 s or more with its port closed, so a lone gateway that is restarted in place is away for that long. Ending them at once would be better.
 A store whose address changes, and a container's memory, were only read.
 
-## An idle cluster's bill: open
+## An idle cluster's bill
+
+[Resting](idle-bill.md) has since changed this.
 
 32 idle workers make 71 requests a second, which cost $99 a month at S3's prices. The aim is $20 for 96.
 

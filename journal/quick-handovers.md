@@ -78,4 +78,5 @@ Twelve pretended machines on one host of 32 cores, at 100,000 calls a second wit
 - **A slow audit can outlast a handover,** while the next worker 0 cleans past its checkpoint. One seed of 400 with faulty disks showed that. It reported a loss that was none, [which is fixed](bugs/B310.md).
 - **The rule has more cases than before,** and no fewer settings.
 - **Pings and heartbeats still go by worker.** We count about 1,600 packets a second for a calm machine, of the 20,000 that a standby has and the 68,000 of an owner. The quick rule needs the hubs' pings.
+  Those totals are the kernel's count of TCP segments in and out, which has each one on loopback twice. [A capture](messages.md#what-each-machine-sent-and-received) found 5,100 between a standby's machine and the others, and 2,200 of those were pings and heartbeats.
 - **The experiments that tell a bad worker from a bad store are still there.** A handover leaves a keeper its partitions, so it cannot replace them.

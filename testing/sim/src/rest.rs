@@ -27,7 +27,7 @@ fn at_rest(test: impl AsyncFn(&Rc<World>) + Copy + 'static) {
         scenario::settle(&world).await;
         world.act_as_client(0, world.scheduler.now() + Duration::from_secs(1)).await;
         while !workers(&world).all(|it| it.condition.get().is_at_rest) {
-            assert!(world.scheduler.now().as_secs() < 200, "it does not rest");
+            assert!(world.scheduler.now().as_secs() < 260, "it does not rest");
             world.sleep_random(500..1000).await;
         }
         world.sleep_random(2000..30_000).await;

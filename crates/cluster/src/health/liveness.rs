@@ -346,8 +346,8 @@ impl Liveness {
             && self.reached.get(&service) >= Some(&self.store_probed);
         // Workers differ, so that one of them soon meets an outage.
         let percent = 75 + (self.me.incarnation % 26) as u32;
-        let is_due =
-            !self.rests || now >= self.store_probed + TUNING.detection.rest * percent / 100;
+        let is_due = !self.rests
+            || now >= self.store_probed + TUNING.detection.resting_probe_gap * percent / 100;
         if is_due {
             self.store_probed = now;
         } else {

@@ -28,6 +28,7 @@ mod protocol;
 mod recovery;
 mod repeats;
 mod replicas;
+mod rest;
 mod restores;
 mod save_ahead;
 mod slow;
@@ -70,6 +71,7 @@ pub(super) const AREAS: &[Area] = &[
     jobs::AREA,
     indexes::AREA,
     deletions::AREA,
+    rest::AREA,
     restores::AREA,
     handovers::AREA,
     openings::AREA,

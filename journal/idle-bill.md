@@ -1,0 +1,45 @@
+# An idle cluster's bill
+
+## The problem
+
+32 idle workers made 71 requests a second to the store, which cost [$99 a month](edges.md#an-idle-clusters-bill) at S3's prices. Two thirds were probes, and most others were for checkpoints. The aim is $20 for 96 workers.
+
+## Options
+
+| option | |
+|---|---|
+| Delete the probes, with the other experiments that tell a bad worker from a bad store | Not built. Admissions, failovers and the choice of owners all read the probes, and [a handover leaves a keeper its partitions](quick-handovers.md#what-stands-in-the-way). It would still leave the checkpoints' $90. |
+| Probe seldom at all times | Not built. A busy worker that has lost the store would be found a minute later. |
+| A checkpoint without changes stores nothing | Not built. It changes the stored format. |
+| **The cluster rests after two minutes without input, writes or views** | Chosen. A busy cluster is unchanged, and so is one with a call every minute. |
+
+At rest, a checkpoint waits for the usual limit of 500 epochs, which is 200 s. Each worker probes every 45 to 60 s.
+A worker that misses a probe has the coordinators wake all others, so that it can be compared with them. A late epoch or checkpoint wakes them too. One that still rests is no witness that the store is well.
+
+## What it gains
+
+Eight workers on one machine, with an S3 in memory that counts requests. One run each, from 100 s after the last call: 120 s before the change, and 402 s after it. That build began to rest after one minute.
+
+| requests a second | before | after |
+|---|--:|--:|
+| probes | 15.9 | 0.16 |
+| writes of checkpoints and mirrors | 0.66 | 0.08 |
+| reads of those | 0.63 | 0.12 |
+| listings | 0.23 | 0.21 |
+| **a month** | **$29** | **$4** |
+
+The listings cost $3 with 8 workers and with 32. All else is $0.17 for each worker, so **96 would cost about $19, by calculation.** Our run with 96 was starved of CPU time by other work, evicted workers, and gave no figure.
+
+## What went wrong
+
+- **The rest first began after one minute.** A change can wait 30 s for its checkpoint, and its trim 30 s for the next. A transcript of trims showed that the third checkpoint was gone.
+- **A worker that had rested first counted as one that had just failed.** A lone loss of the store then looked shared, and was no longer evicted within 5 s of a call.
+
+## What it costs, and what remains
+
+- At rest, a worker's loss of the store is found up to a minute later. Reads do not end the rest, so its reads of cold values fail for that long.
+- An audit finds a lost object after up to 200 s instead of 30.
+- Every handover ends the rest, so a cluster on noisy machines may cost more. We have not measured that.
+- The scrub of a large state adds up to 20 reads a second, or $21 a month. Spares never rest.
+
+The simulator's `rest` tests cover the counts, an outage with and without answers from coordinators, one worker's loss, and the end of a rest.
