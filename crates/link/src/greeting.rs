@@ -15,7 +15,7 @@ use crate::Link;
 
 /// Raise it with any change to what nodes send each other, directly or through the log, or to how
 /// they act on it. The test `protocol` in `testing/fuzz` notices most changes of format.
-pub const PROTOCOL: u32 = 10;
+pub const PROTOCOL: u32 = 11;
 
 /// The variable in which `up` gives its nodes a number for its folder.
 pub const FOLDER_VARIABLE: &str = "EPOCHWRIGHT_UP_FOLDER";
