@@ -1,18 +1,24 @@
 """Marks and callers: in the test kit, and on a real cluster with a mock issuer."""
 
 import asyncio
+import contextlib
 import functools
+import http.client
+import json
+import re
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from cluster import Cluster, run, up, wait_until
+from cluster import COMMAND, Cluster, free_port, run, up, wait_until
 from epochwright import (
     ANYONE,
     OWNER,
@@ -209,3 +215,91 @@ def test_tokens_are_renewed_and_never_stored(cluster: Cluster, issuer: Issuer) -
     parts = [part for token in tokens for part in token.split(".")[1:]]
     found = run("-rlsF", *(f"-e{it}" for it in parts), cluster.folder, program="grep")
     assert not found.stdout
+
+
+VERSION = """
+from epochwright import ANYONE, SIGNED_IN, Entity, allow, read_only, role
+
+class Till(Entity):
+    paid: tuple[str, ...] = ()
+
+    @allow(SIGNED_IN)
+    def kept(self) -> None:
+        self.paid += ("kept",)
+
+    @allow(SIGNED_IN)  # goes
+    def closed(self) -> None:
+        self.paid += ("closed",)
+
+    @allow(SIGNED_IN)  # goes
+    @allow(role("staff"))
+    def narrowed(self) -> None:
+        self.paid += ("narrowed",)
+
+    @allow(ANYONE)
+    @read_only
+    def show(self) -> list[str]:
+        return list(self.paid)
+
+    @allow(ANYONE)  # goes
+    @read_only
+    def secret(self) -> list[str]:
+        return list(self.paid)
+"""
+
+
+def test_an_upgrade_stops_only_the_functions_whose_marks_it_changes(
+    issuer: Issuer, tmp_path: Path
+) -> None:
+    app, data = tmp_path / "app" / "till.py", tmp_path / "data"
+    app.parent.mkdir()
+    app.write_text(VERSION)
+    ada, until = issuer.token("ada", 3600), int(time.time()) + 3600
+    with up(app, data, *issuer.options(), workers=2) as cluster, contextlib.ExitStack() as stack:
+
+        def start(*words: object) -> subprocess.Popen[str]:
+            line = [str(word) for word in words]
+            process = subprocess.Popen(line, stdout=subprocess.PIPE, text=True)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+
+        # A gateway that `up` does not replace.
+        words, old = cluster.node("gateway-0")["command"], f"127.0.0.1:{free_port()}"
+        log = words[words.index("--log") + 1]
+        start(COMMAND, "gateway", app, "--log", log, "--listen", old, *issuer.options())
+
+        def send(method: str, path: str, id: str = "") -> http.client.HTTPResponse:
+            link = stack.enter_context(contextlib.closing(http.client.HTTPConnection(old)))
+            headers = {"Authorization": f"Bearer {ada}", "Idempotency-Key": f"until:{until}:{id}"}
+            link.request(method, f"/v1/{path}", headers=headers)
+            return link.getresponse()
+
+        def watch(function: str) -> Iterator[Any]:
+            lines = send("GET", f"watch/till/a/{function}")
+            return (json.loads(it[5:]) for it in lines if it.startswith(b"data:"))
+
+        with Client(f"http://{old}", token=ada, timeout=120) as client:
+            assert client.entity("till", "a").show() == []
+        show, secret = watch("show"), watch("secret")
+        assert next(show)["result"] == next(secret)["result"] == []
+
+        words = cluster.node("worker-0")["command"]
+        store = words[words.index("--store") + 1]
+        drain = start(COMMAND, "drain", app, "--log", log, "--store", store)
+        assert any("have quiesced" in line for line in drain.stdout or [])
+        names = ["closed", "narrowed", "kept"]
+        with ThreadPoolExecutor() as pool:
+            waiting = pool.map(lambda it: send("POST", f"call/till/a/{it}", it).status, names)
+            assert list(waiting) == [503] * 3
+        app.write_text(re.sub(r".*# goes\n", "", VERSION))
+        assert run("upgrade", app, "--dir", data).returncode == 0
+
+        # Nobody has sent it again, so it has waited in the log.
+        assert next(show)["result"] == ["kept"]
+        assert [it["outcome"] for it in secret] == ["retry"]
+        assert [send("POST", f"call/till/a/{it}", it).status for it in names] == [503, 503, 200]
+        with Client(cluster.gateways, token=ada, timeout=120) as client:
+            till = client.entity("till", "a")
+            assert [code(it) for it in (till.closed, till.narrowed, till.secret)] == [NO] * 3
+            assert till.show() == ["kept"]

@@ -13,10 +13,10 @@ use epochwright_engine::limits::{
     CALLS, ENTITY_BYTES, KEY_BYTES, TIMERS, TOPICS, TRANSACTION_BYTES,
 };
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput, EpochReport,
-    FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json, Lockstep,
-    Monitor, Partition, Placement, Progress, QuarantineDecision, Reply, Request, RequestHash,
-    Scope, Secret, Stamp, Stop, Stored,
+    Action, Allow, AllowHash, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput,
+    EpochReport, FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json,
+    Lockstep, Monitor, Partition, Placement, Progress, QuarantineDecision, Reply, Request,
+    RequestHash, Scope, Secret, Stamp, Stop, Stored,
 };
 
 const MAP: FieldId = FieldId(100);
@@ -457,6 +457,28 @@ fn a_call_or_a_read_for_another_version_gets_retry_and_leaves_its_id_unused() {
     }
     let again = batch(["added", "text"].map(|id| (id.into(), "root", "text", "1".into())));
     assert!(answers(&cluster.epoch(Some(again))).values().eq(["1"; 2]));
+    cluster.replay(2);
+}
+
+#[test]
+fn a_users_call_or_read_runs_only_under_the_marks_that_its_gateway_has_checked() {
+    let mut cluster = Cluster::new(3);
+    let from_gateway = |marks: &[Allow]| {
+        let mut arguments = "@3:ada1".to_owned();
+        AllowHash::of(marks).write(&mut arguments);
+        batch([("id".into(), "root", "text", arguments)])
+    };
+    let (other, own) = (&[Allow::SignedIn], &[]);
+    assert_eq!(answers(&cluster.epoch(Some(from_gateway(other))))[&0], "OtherVersion");
+    for (marks, answer) in [(&other[..], "OtherVersion"), (own, "1")] {
+        cluster.engines.engines[0].read(&from_gateway(marks), |_| None);
+        let read = BTreeMap::from_iter((0..4).flat_map(|_| answers(&cluster.epoch(None))));
+        assert_eq!(read[&0], answer);
+    }
+    // The second is a repeat, and gets the first reply.
+    for marks in [&own[..], other] {
+        assert_eq!(answers(&cluster.epoch(Some(from_gateway(marks))))[&0], "1");
+    }
     cluster.replay(2);
 }
 

@@ -132,7 +132,6 @@ async fn serve_on(
     tasks.spawn(metrics.functions.clone().turn_windows());
     let (has_seen_version, version) = (Arc::default(), version_hash(application.version()));
     tasks.spawn(control::await_version(control.clone(), version, Arc::clone(&has_seen_version)));
-    let known_marks = public::KnownMarks { control: control.clone(), version };
     let (command_watches, watch_commands) = mpsc::unbounded_channel();
     let mut publisher = watches::Publisher::new(command_watches);
     let frontends = Vec::from_iter(threads.into_iter().map(|thread| {
@@ -150,7 +149,6 @@ async fn serve_on(
             backpressure: backpressure.clone(),
             metrics: metrics.clone(),
             control: control.clone(),
-            known_marks: known_marks.clone(),
             has_seen_version: has_seen_version.clone(),
             console: console.clone(),
             browser: browser.clone(),
@@ -171,7 +169,6 @@ async fn serve_on(
     });
     let log_for_reads = Arc::new(std::sync::OnceLock::new());
     let reader = reads::Reads {
-        known_marks,
         log: log_for_reads.clone(),
         publisher,
         application: application.clone(),

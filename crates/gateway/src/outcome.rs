@@ -159,8 +159,8 @@ impl Refusal {
     const OTHER_VERSION: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",
-        "the workers run another version than this gateway, which lacks this function or does not \
-         take these arguments; send it again after the upgrade, with the same ID",
+        "the workers run another version than this gateway, in which this function is missing, takes \
+         other arguments or has other marks; send it again after the upgrade, with the same ID",
     );
     const ID_REUSED: Self = Self::fixed(
         StatusCode::UNPROCESSABLE_ENTITY,

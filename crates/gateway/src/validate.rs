@@ -12,7 +12,7 @@ use epochwright_api::canonical::Canonicalizer;
 use epochwright_api::checks::{check_key, check_size};
 use epochwright_cluster::overload::Flows;
 use epochwright_engine::actions::is_reserved;
-use epochwright_engine::{Allow, Application, FunctionId, Patience, Priority};
+use epochwright_engine::{Allow, AllowHash, Application, FunctionId, Patience, Priority};
 use hyper::StatusCode;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -31,6 +31,8 @@ use crate::waiting_room::Place;
 pub(crate) struct Catalog {
     application: Arc<dyn Application>,
     entities: Vec<EntityType>,
+    /// By function.
+    marks: Vec<AllowHash>,
     checks: Arc<Checks>,
 }
 
@@ -51,7 +53,9 @@ impl Catalog {
                     .push(EntityType { name: function.entity.clone(), functions: vec![entry] }),
             }
         }
-        Self { checks: Checks::new(application.clone()).into(), application, entities }
+        let marks = |id| AllowHash::of(application.allowed(FunctionId(id as u16)));
+        let marks = (0..application.functions().len()).map(marks).collect();
+        Self { checks: Checks::new(application.clone()).into(), application, entities, marks }
     }
 
     pub(crate) fn function(&self, id: FunctionId) -> Option<&epochwright_engine::Function> {
@@ -232,7 +236,12 @@ impl<'a> Validator<'a> {
                 Err(refusal) => Err(refusal),
             };
             match checked {
-                Ok(function) => Ok(Ok(function)),
+                Ok(function) => {
+                    if self.caller.is_public() || self.caller.is_hidden {
+                        self.catalog.marks[usize::from(function.0)].write(text);
+                    }
+                    Ok(Ok(function))
+                }
                 Err(refusal) if id_is_new || is_read => Err(refusal),
                 Err(refusal) => {
                     Ok(Err(Rejection { entity: entity.into(), function: name.into(), refusal }))

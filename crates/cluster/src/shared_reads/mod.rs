@@ -227,7 +227,9 @@ impl SharedReads {
             run.group = self.divide_watchers(shared, &run.asker.caller).unwrap_or(shared);
         }
         let mut watchers = Vec::new();
-        if run.is_watched && !is_retry {
+        // The function's marks have changed, and only a gateway of the workers' version can tell who may watch it.
+        let is_closed = answer == Answer::OtherVersion && !run.asker.caller.is_empty();
+        if run.is_watched && (!is_retry || is_closed) {
             watchers = self.show(number, &run, answer, sources, now);
         }
         if run.group != shared {

@@ -103,11 +103,11 @@ pub(crate) fn send_call(
     order: Order,
     (request, expires): (RequestHash, Option<Second>),
     history: DeferralHistory,
-    CheckedCall { entity, key, function, arguments }: CheckedCall,
+    call: CheckedCall,
     cx: &mut Context,
 ) {
-    let function = cx.runner.catalog.find(entity, function);
-    let key = cx.runner.catalog.entity(function, key);
+    let (function, arguments) = cx.runner.catalog.find(call);
+    let key = cx.runner.catalog.entity(function, call.key);
     let call = PackedTransaction::new((order, request), history, key.as_ref(), function, arguments);
     if order.lane() == Lane::Serial {
         cx.outbox.send(cx.state.owner(key.hash()), &Message::InSerialLane(request));

@@ -2,8 +2,9 @@
 //!
 //! Fingerprints are stored with replies, so that of a call must never change. Gateways used to write
 //! an integer that ends in over 64 zeros with an exponent. They now write it out, and here it gets its
-//! exponent back.
+//! exponent back. The hash of a function's marks is left out, so that a repeat matches at a gateway of any version.
 
+use super::allow::AllowHash;
 use super::request::Call;
 use super::secret::Secret;
 
@@ -13,9 +14,17 @@ const MAX_ZEROS: usize = 64;
 #[inline]
 pub(crate) fn fingerprint(secret: &Secret, encoded: &[u8]) -> [u8; 16] {
     const HALF: usize = MAX_ZEROS / 2;
+    let unmarked = AllowHash::may_end(encoded).then(|| without_marks(encoded)).flatten();
+    let encoded = unmarked.as_deref().unwrap_or(encoded);
     let may_be_round = encoded.chunks_exact(HALF).any(|chunk| chunk == [b'0'; HALF]);
     let shortened = may_be_round.then(|| shorten(encoded)).flatten();
     secret.identify(shortened.as_deref().unwrap_or(encoded)).to_le_bytes()
+}
+
+#[cold]
+fn without_marks(encoded: &[u8]) -> Option<Vec<u8>> {
+    let call: Call = postcard::from_bytes(encoded).ok()?;
+    postcard::to_stdvec(&Call { arguments: AllowHash::split(call.arguments).0, ..call }).ok()
 }
 
 fn shorten(encoded: &[u8]) -> Option<Vec<u8>> {
@@ -64,6 +73,7 @@ mod tests {
             postcard::to_stdvec(&call).unwrap()
         };
         for (sent, stored) in [
+            ("@3:ada{}0123456789abcdef!", "@3:ada{}"),
             (r#"{"a":[-15Z0,1Z,"\"",7Z00]}"#, r#"{"a":[-15e65,1Z,"\"",7e66]}"#),
             (
                 r#"{"\"1Z0":"1Z0","b":[1Z01,1Z0.5,1e65]}"#,

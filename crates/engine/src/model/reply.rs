@@ -59,7 +59,7 @@ pub enum Answer<'a> {
     /// It was dropped without effect, because it emits to a topic that takes no events now.
     TopicBlocked,
     /// It was dropped without effect. A gateway of another version let it in, and the workers'
-    /// version lacks the function, or does not take those arguments.
+    /// version lacks the function, does not take those arguments, or has other marks for the public.
     OtherVersion,
     /// It was dropped without effect, because it reads the time or sets a timer, and the cluster's
     /// time stands still.

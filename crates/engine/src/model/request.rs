@@ -54,7 +54,7 @@ pub struct Call<'a> {
 }
 
 /// A [`Call`] whose text is known to be UTF-8, and is not checked again.
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub(crate) struct CheckedCall<'a> {
     pub(crate) entity: &'a [u8],
     pub(crate) key: &'a [u8],

@@ -210,10 +210,9 @@ impl Reads {
 
     fn prepare(&mut self, waiter: Waiter, call: &[u8], cx: &Context) -> Read {
         let request = self.identify(&cx.state.secret, call);
-        let CheckedCall { entity, key, function, arguments } =
-            postcard::from_bytes(call).expect("its request was decoded");
-        let function = cx.runner.catalog.find(entity, function);
-        let root = cx.runner.catalog.entity(function, key);
+        let call: CheckedCall = postcard::from_bytes(call).expect("its request was decoded");
+        let (function, arguments) = cx.runner.catalog.find(call);
+        let root = cx.runner.catalog.entity(function, call.key);
         let (order, history, root) = (Order::END, DeferralHistory::default(), root.as_ref());
         let packed = PackedTransaction::new((order, request), history, root, function, arguments);
         self.adopt(waiter, packed, self.budget.since)

@@ -7,17 +7,19 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::model::application::live_types;
 use crate::model::key::{EntityKey, KeyHead, TypeTag};
+use crate::model::request::CheckedCall;
 use crate::model::timer::Timer;
-use crate::{Application, Call, FieldId, Function, FunctionId, Secret, TypeSchema};
+use crate::{AllowHash, Application, Call, FieldId, Function, FunctionId, Secret, TypeSchema};
 
 pub(crate) struct Catalog {
     functions: Vec<(Function, KeyHead)>,
     by_name: HashTable<FunctionId>,
+    marks: Vec<AllowHash>,
     pub(crate) secret: Secret,
 }
 
 impl Catalog {
-    /// Stands for a function that was in the version that logged a call, but is not in this one.
+    /// Stands for a function that was in the version that logged a call, but is not in this one, or has other marks.
     pub(crate) const MISSING: FunctionId = FunctionId(u16::MAX);
 
     pub(crate) fn new(application: &dyn Application) -> Self {
@@ -43,18 +45,27 @@ impl Catalog {
             by_name.insert_unique(hash(&id), id, hash);
         }
         let head = |f| KeyHead { tag: tag(f), separator: application.place_by_prefix(&f.entity) };
+        let marks = |id| AllowHash::of(application.allowed(FunctionId(id as u16)));
+        let marks = (0..functions.len()).map(marks).collect();
         let functions = functions.iter().map(|f| (f.clone(), head(f))).collect();
-        Self { functions, by_name, secret: Secret::PUBLIC }
+        Self { functions, by_name, marks, secret: Secret::PUBLIC }
     }
 
-    /// A function that clients may call. The gateway that let the call in may be of another version.
-    pub(crate) fn find(&self, entity: &[u8], name: &[u8]) -> FunctionId {
+    /// The function of a client's call, and its caller and arguments. The gateway that let the call in may be
+    /// of another version.
+    #[inline]
+    pub(crate) fn find<'a>(&self, call: CheckedCall<'a>) -> (FunctionId, &'a [u8]) {
+        let CheckedCall { entity, function: name, arguments, .. } = call;
+        let (arguments, checked) = AllowHash::split(arguments);
         let named = |id: &FunctionId| {
             self.get(*id).is_some_and(|f| {
                 f.entity.as_bytes() == entity && f.name.as_bytes() == name && !f.internal
             })
         };
-        self.by_name.find(name_hash(entity, name), named).copied().unwrap_or(Self::MISSING)
+        let found = self.by_name.find(name_hash(entity, name), named).copied();
+        let is_open =
+            |id: &FunctionId| checked.is_none_or(|it| it == self.marks[usize::from(id.0)]);
+        (found.filter(is_open).unwrap_or(Self::MISSING), arguments)
     }
 
     /// A function as a timer names it: by its own name, and the stored name of its type.
@@ -99,8 +110,7 @@ impl Catalog {
     }
 
     pub(crate) fn root_of(&self, call: &Call<'_>) -> EntityKey {
-        let function = self.find(call.entity.as_bytes(), call.function.as_bytes());
-        self.entity(function, call.key.as_bytes())
+        self.entity(self.find((*call).into()).0, call.key.as_bytes())
     }
 
     /// The entity that `function` runs on when called with `key`, which is UTF-8.

@@ -206,8 +206,8 @@ impl Oracle {
         call: Call,
         stamp: Stamp,
     ) -> (Result<Json, Stop>, Fields, Vec<ExpectedEvent>) {
-        let function = self.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
-        let (key, (caller, arguments)) = (call.key, Caller::split(call.arguments));
+        let (function, arguments) = self.catalog.find(call.into());
+        let (key, (caller, arguments)) = (call.key, Caller::split(arguments));
         let caller = if crate::actions::is_reserved(call.entity) { Caller::System } else { caller };
         self.invoke(
             request,

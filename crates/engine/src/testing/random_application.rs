@@ -414,7 +414,11 @@ impl RandomApplication {
         if !self.callers.is_empty() {
             self.callers[rng.below(self.callers.len() as u64) as usize].write(&mut caller);
         }
-        OwnedCall { arguments: caller + &call.arguments, ..call }
+        let (is_public, mut arguments) = (!caller.is_empty(), caller + &call.arguments);
+        if is_public {
+            crate::AllowHash::of(&[]).write(&mut arguments);
+        }
+        OwnedCall { arguments, ..call }
     }
 
     /// Calls that write nothing, and whose results between them depend on the whole state.

@@ -59,7 +59,6 @@ use crate::backpressure::{Backpressure, Budget, Shares, Token};
 use crate::console::Console;
 use crate::events::Events;
 use crate::metrics::Metrics;
-use crate::public::KnownMarks;
 use crate::submission::Submission;
 use crate::tuning::TUNING;
 use crate::validate::Catalog;
@@ -72,7 +71,6 @@ pub(crate) struct Frontend {
     pub(crate) backpressure: Arc<Backpressure>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
-    pub(crate) known_marks: KnownMarks,
     /// The workers have run this gateway's version of the application, if only in the past.
     pub(crate) has_seen_version: Arc<AtomicBool>,
     pub(crate) console: Arc<Console>,

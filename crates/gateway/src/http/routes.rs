@@ -370,9 +370,6 @@ impl Frontend {
 
     /// The last check of a caller, once all of the request has arrived.
     pub(super) fn check_again(&self, head: &Parts, caller: &Caller) -> Result<Caller, Refusal> {
-        if caller.is_public() {
-            self.known_marks.check()?;
-        }
         let is_background = match head.headers.get(PRIORITY) {
             Some(priority) if priority != "background" => {
                 return Err(Refusal::bad_request(
@@ -416,7 +413,6 @@ impl Frontend {
         let call = &Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
         let reply = self.submit(&Caller { is_hidden: true, ..caller.clone() }, call).await?;
         let (status, line) = reply.await.map_err(|_| Refusal::UNAVAILABLE)?;
-        self.known_marks.check()?;
         let mut response = whole(status, JSON, line);
         // An abort may have an exception's text, which is not for the public.
         let caching = if status == StatusCode::OK { "public, max-age=1" } else { "no-store" };

@@ -156,12 +156,7 @@ impl<'a> Request<'a> {
         let lease = Lease {
             end: caller.ended().map(move |()| drop((permit, memory))).boxed(),
             is_public: caller.is_public(),
-            is_valid: if caller.is_public() {
-                let known_marks = frontend.known_marks.clone();
-                Box::new(move || known_marks.check().is_ok())
-            } else {
-                Box::new(frontend.access.keeps_functions(caller))
-            },
+            is_valid: Box::new(frontend.access.keeps_functions(caller)),
         };
         WatchStream::open(&frontend.watches, watches, lease)
     }

@@ -11,7 +11,6 @@ mod address;
 mod allowance;
 pub(crate) mod ids;
 mod keys;
-mod known_marks;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -34,7 +33,6 @@ use tokio::sync::Semaphore;
 pub(crate) use self::allowance::{Allowance, WatchPermit};
 use self::allowance::{Allowances, Holder};
 use self::keys::{Key, Keys};
-pub(crate) use self::known_marks::KnownMarks;
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;

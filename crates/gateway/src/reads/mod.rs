@@ -34,7 +34,6 @@ use crate::in_flight::large_part;
 use crate::links::LinkEvent;
 use crate::metrics::Metrics;
 use crate::outcome::Unlabelled;
-use crate::public::KnownMarks;
 use crate::submission::{Calls, Submission};
 use crate::tuning::TUNING;
 use crate::watches::{Command, Publisher};
@@ -47,7 +46,6 @@ pub(crate) struct Reads {
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) log: Arc<OnceLock<Arc<dyn Log>>>,
     pub(crate) held: Held,
-    pub(crate) known_marks: KnownMarks,
     pub(crate) publisher: Publisher,
 }
 
@@ -80,11 +78,7 @@ impl Reads {
             began: Instant::now(),
             shared: SharedReads::new(rand::random(), TUNING.replies.deadline),
             workers: Workers::new(self.workers.clone(), sender),
-            readers: Readers::new(
-                self.metrics.clone(),
-                self.backpressure.clone(),
-                self.known_marks.clone(),
-            ),
+            readers: Readers::new(self.metrics.clone(), self.backpressure.clone()),
             changes: None,
             reads: self,
         };

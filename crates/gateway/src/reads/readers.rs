@@ -11,7 +11,6 @@ use crate::backpressure::Backpressure;
 use crate::in_flight::{TICKETS_EACH, large_part};
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, Unlabelled, for_public, write_answer};
-use crate::public::KnownMarks;
 use crate::refusals::Refused;
 use crate::submission::Submission;
 use crate::tuning::TUNING;
@@ -25,7 +24,6 @@ struct Pending {
 pub(super) struct Readers {
     metrics: Arc<Metrics>,
     backpressure: Arc<Backpressure>,
-    known_marks: KnownMarks,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     /// Submissions that have been given reply lines since the last flush.
@@ -33,15 +31,10 @@ pub(super) struct Readers {
 }
 
 impl Readers {
-    pub(super) fn new(
-        metrics: Arc<Metrics>,
-        backpressure: Arc<Backpressure>,
-        known_marks: KnownMarks,
-    ) -> Self {
+    pub(super) fn new(metrics: Arc<Metrics>, backpressure: Arc<Backpressure>) -> Self {
         Self {
             metrics,
             backpressure,
-            known_marks,
             pending: BTreeMap::new(),
             next_number: 0,
             unflushed: Vec::new(),
@@ -92,10 +85,6 @@ impl Readers {
             self.unflushed.push(number);
         }
         let (answer, shared) = match answer {
-            // A read that was waiting at an upgrade is sent again, to the new workers.
-            _ if flows.client.is_public() && self.known_marks.check().is_err() => {
-                (Answer::OtherVersion, None)
-            }
             Answer::Aborted { .. } if flows.client.is_public() => (for_public(answer), None),
             _ => (answer, shared),
         };

@@ -14,8 +14,8 @@ use epochwright_cluster::{
 };
 use epochwright_engine::allow::{ANYONE, OWNER, SIGNED_IN, claim, role};
 use epochwright_engine::{
-    Action, Allow, Answer, Application, Batch, Caller, Function, FunctionId, Invocation, Json,
-    Placement, Position, Reply, Request, Scope, Secret, Sources, Stop, append,
+    Action, Allow, AllowHash, Answer, Application, Batch, Call, Caller, Function, FunctionId,
+    Invocation, Json, Placement, Position, Reply, Request, Scope, Secret, Sources, Stop, append,
 };
 use epochwright_gateway::{Access, serve};
 use epochwright_link::{Link, Links};
@@ -120,6 +120,7 @@ pub(crate) struct State {
     pub(crate) stale_end: Option<Offset>,
     /// What each cut says about events.
     pub(crate) progress: EventProgress,
+    closed: Option<AllowHash>,
     topic_changes: Vec<TopicChange>,
     shards: [Vec<Batch>; SHARDS as usize],
     control: Vec<Bytes>,
@@ -200,8 +201,9 @@ impl State {
         self.gateway.as_ref().unwrap().send(frame.encode()).unwrap();
     }
 
-    /// Appends a view whose members run this version.
-    pub(crate) fn upgrade(&mut self, version: &str) {
+    /// Appends a view whose members run this version, in which the functions that had the marks `closed` have others.
+    pub(crate) fn upgrade(&mut self, version: &str, closed: &[Allow]) {
+        self.closed = Some(AllowHash::of(closed));
         let members = &mut self.view.as_mut().unwrap().members;
         members.iter_mut().for_each(|it| it.version = epochwright_cluster::version_hash(version));
         self.renew_view();
@@ -215,16 +217,23 @@ impl State {
         self.view = Some(view);
     }
 
+    fn is_closed(&self, call: Call<'_>) -> bool {
+        AllowHash::split(call.arguments).1.is_some_and(|checked| Some(checked) == self.closed)
+    }
+
     /// The keys `never` and `shed` get no answer and `Shed`, and `large` gets a result of 1 MiB.
     /// `hot` is overloaded, and `raises` has an exception.
     fn answer(&mut self, request: &Request<'_>, replies: &mut Vec<u8>) {
         let mut reply =
             |answer: Answer<'_>| Reply { ticket: request.ticket, answer }.write(replies);
         let call = request.action.call().map(|call| {
-            let arguments = str::from_utf8(call.arguments).unwrap();
+            let arguments = str::from_utf8(AllowHash::split(call.arguments).0).unwrap();
             json!({"function": call.function, "key": call.key, "arguments": arguments})
         });
         match request.action.call().map(|call| call.key) {
+            _ if request.action.call().is_some_and(|call| self.is_closed(call)) => {
+                return reply(Answer::OtherVersion);
+            }
             Some("never") => return,
             Some("shed") => return reply(Answer::Shed),
             Some(key @ "hot") => {
@@ -270,6 +279,7 @@ impl State {
             append(
                 &mut answer,
                 &match call.key {
+                    _ if self.is_closed(call) => Answer::OtherVersion,
                     "raises" => {
                         Answer::Aborted { position, code: "exception", message: "KeyError: secret" }
                     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwright_engine::allow::{ANYONE, SIGNED_IN};
 use epochwright_link::{IssueArgs, trusting};
 use futures::future::join_all;
 use http_body_util::BodyExt;
@@ -108,7 +109,7 @@ async fn a_function_that_looks_at_its_caller_answers_each_with_their_own() {
 }
 
 #[tokio::test]
-async fn the_public_gets_no_exceptions_text_from_a_run_that_it_shares() {
+async fn the_public_gets_no_exceptions_text_from_a_read_or_a_watch() {
     let issuer = Issuer::start().await;
     let gateway = Gateway::ready(&issuer, &[]).await;
     let ada = issuer.token("ada", json!({}));
@@ -196,7 +197,7 @@ async fn a_user_can_watch_at_a_gateway_that_has_credentials() {
 }
 
 #[tokio::test]
-async fn the_public_gets_nothing_from_a_version_whose_marks_the_gateway_does_not_know() {
+async fn the_public_goes_on_through_an_upgrade_but_gets_nothing_from_a_function_with_other_marks() {
     const RETRY: &str = "503 retry unavailable";
     let issuer = Issuer::start().await;
     let gateway = Gateway::ready(&issuer, &[]).await;
@@ -206,26 +207,31 @@ async fn the_public_gets_nothing_from_a_version_whose_marks_the_gateway_does_not
         assert_eq!(watch.result().await["calls"], 1);
         watch
     };
-    let (mut own, public) = (open(SERVICE).await, [open(ada).await, open("").await]);
+    let (mut own, mut public) = (open(SERVICE).await, [open(ada).await, open("").await]);
 
-    gateway.1.change(|state| state.upgrade("next"));
+    gateway.1.change(|state| state.upgrade("next", &[SIGNED_IN]));
+    assert_eq!(gateway.say(ada).await, RETRY);
     assert_eq!(gateway.say(SERVICE).await, "200 committed");
-    assert_eq!(own.result().await["calls"], 2);
-    for mut watch in public {
+    for watch in public.iter_mut().chain([&mut own]) {
+        assert_eq!(watch.result().await["calls"], 2);
+    }
+
+    gateway.1.change(|state| state.upgrade("last", &[ANYONE]));
+    assert_eq!(gateway.say(ada).await, "200 committed");
+    assert_eq!(own.result().await["calls"], 3);
+    let lines = line("a", "k").replace("say", "show");
+    let late = [
+        Replies::watch(gateway.0, ada, "echo/k/show").await,
+        Replies::open(gateway.0, ada, "POST /v1/watch", &lines).await,
+    ];
+    for mut watch in public.into_iter().chain(late) {
+        assert_eq!(watch.next().await.unwrap()["outcome"], "retry");
         assert_eq!(watch.next().await, None);
     }
-    assert_eq!(gateway.say(ada).await, RETRY);
-    let lines = line("a", "k").replace("say", "show");
-    for (token, request, body) in [
-        ("", "POST /v1/read/echo/k/show", ""),
-        (SERVICE, "GET /v1/read/echo/k/show", ""),
-        (ada, "GET /v1/watch/echo/k/show", ""),
-        (ada, "POST /v1/watch", &lines),
-        (ada, "POST /v1/batch", &lines),
-    ] {
-        assert_eq!(gateway.send(token, request, "", body).await.summary(), RETRY, "{request}");
+    for (token, method) in [("", "POST"), (ada, "POST"), (SERVICE, "GET")] {
+        let request = format!("{method} /v1/read/echo/k/show");
+        assert_eq!(gateway.send(token, &request, "", "").await.summary(), RETRY, "{request}");
     }
-
-    gateway.1.change(|state| state.upgrade("test"));
-    eventually(async || gateway.say(ada).await == "200 committed").await;
+    let read = lines.replacen('{', r#"{"read":true,"#, 1);
+    assert_eq!(gateway.send(ada, "POST /v1/batch", "", &read).await.json()["outcome"], "retry");
 }

@@ -66,6 +66,7 @@ pub(super) const AREAS: &[Area] = &[
     time::AREA,
     timers::AREA,
     callers::AREA,
+    callers::MARKS,
     events::AREA,
     actions::AREA,
     jobs::AREA,
