@@ -84,7 +84,7 @@ A connection that has shown a service's token is no longer metered for unfinishe
 In Python, an attribute on the function would be copied by `functools.wraps` and shared by an alias, and `allow(OWNER)(Base.f)` would open `f` in every other subclass. So the class's body keeps its marks, and one that fits no name or two is refused.
 Rust has `#[open_to]`, because `#[allow]` is the compiler's.
 
-Only gateways check marks. So a gateway [serves the public only while the workers run its version](bugs/V190.md).
+Only gateways check marks. So each of the public's calls and reads [names the marks that were checked](bugs/V190.md), and workers with other marks refuse it.
 
 The runtime's aborts and the application's have the same stored form, so the gateway hides messages by a list of codes. A new code whose message can have an exception's text must be added to it.
 

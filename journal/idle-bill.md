@@ -28,7 +28,10 @@ Eight workers on one machine, with an S3 in memory that counts requests. One run
 | listings | 0.23 | 0.21 |
 | **a month** | **$29** | **$4** |
 
-The listings cost $3 with 8 workers and with 32. All else is $0.17 for each worker, so **96 would cost about $19, by calculation.** Our run with 96 was starved of CPU time by other work, evicted workers, and gave no figure.
+Someone else then read the change, and counted 402 s of 32 workers, from 135 s after the last call, on a machine with a load of 50 to 120. They made 1.6 requests a second, for **$8 a month, where they had cost $99.**
+The listings cost $2.70 with 8 workers and with 32. All else is $0.16 for each worker, so **96 would cost about $18, by calculation.**
+
+Five resting workers on real processes also lost the store. When all did, for 100 s, nobody was evicted. When one did, it was evicted after 43 s. In both cases the next call took 30 ms.
 
 ## What went wrong
 

@@ -216,7 +216,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V15](V15.md) | A token cancelled request IDs outside its prefix | fixed |
 | [V16](V16.md) | A revocation was ignored after a missing newline | fixed |
 | [V17](V17.md) | A revocation was ignored if other text preceded it on its line | fixed |
-| [V190](V190.md) | The public reached a function whose mark an upgrade had removed | partly fixed |
+| [V190](V190.md) | The public reached a function whose mark an upgrade had removed | fixed |
 
 ## Halts, hangs and crashes
 

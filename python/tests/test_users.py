@@ -280,7 +280,7 @@ def test_an_upgrade_stops_only_the_functions_whose_marks_it_changes(
             return (json.loads(it[5:]) for it in lines if it.startswith(b"data:"))
 
         with Client(f"http://{old}", token=ada, timeout=120) as client:
-            assert client.entity("till", "a").show() == []
+            client.entity("till", "b").kept()
         show, secret = watch("show"), watch("secret")
         assert next(show)["result"] == next(secret)["result"] == []
 
@@ -302,4 +302,4 @@ def test_an_upgrade_stops_only_the_functions_whose_marks_it_changes(
         with Client(cluster.gateways, token=ada, timeout=120) as client:
             till = client.entity("till", "a")
             assert [code(it) for it in (till.closed, till.narrowed, till.secret)] == [NO] * 3
-            assert till.show() == ["kept"]
+        assert json.load(send("POST", "read/till/a/show"))["result"] == ["kept"]
