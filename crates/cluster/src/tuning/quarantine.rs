@@ -45,6 +45,9 @@ pub(crate) struct Quarantine {
     /// Bad input usually fails a worker within this long of a recovery. Screening refuses much of a
     /// heavy load, so a few later failures must not start it.
     pub(crate) soon: Duration,
+    /// For how long the functions of a view's first screened batch run alone. Their clients have waited
+    /// through several crashes, and their repeats must be answered before the next one.
+    pub(crate) first_turn: Duration,
     /// This many later failures and losses of whole machines do not count as recurrences. Further
     /// ones do, since bad input can wait behind a backlog, or use up a machine's memory.
     pub(crate) max_excused: u8,
@@ -111,6 +114,7 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     calm_cuts: 4096,
     recurrences_to_screen: 2,
     soon: Duration::from_secs(2),
+    first_turn: Duration::from_millis(500),
     max_excused: 4,
     recurrences_to_shed: 4,
     hang_patience: 5,

@@ -91,6 +91,8 @@ pub(crate) struct Screening {
     reported: BTreeSet<RequestHash>,
     /// The last batch was for suspect functions.
     had_suspects: bool,
+    /// The functions of the view's first batch, and until when no others run.
+    first_turn: (Vec<RequestHash>, Duration),
     /// Reads that wait to be screened with the next input.
     reads: Vec<Batch>,
     /// The same for timers, and what has been decided about others.
@@ -124,6 +126,7 @@ impl Screening {
             append_at: Duration::ZERO,
             reported: BTreeSet::new(),
             had_suspects: true,
+            first_turn: Default::default(),
             reads: Vec::new(),
             timers: BTreeSet::new(),
             timer_screen: TimerScreen::default(),
@@ -396,7 +399,7 @@ impl Screening {
         let max_group = TUNING.quarantine.max_group;
         let mut suspect_room = if matches!(self.stage, Stage::Closed) { max_group } else { 0 };
         let (mut new_room, mut listed_reads) = (suspect_room, BTreeSet::new());
-        let (turn, is_for_suspects) = self.next_turn(quarantine, &candidates);
+        let (turn, is_for_suspects) = self.next_turn(quarantine, &candidates, running_for);
         for (group, (at, place @ (shard, _)), hash, function) in candidates {
             let (room, need) = match group {
                 Some(group) => (&mut suspect_room, max_group / group),
@@ -423,10 +426,14 @@ impl Screening {
     /// The functions whose requests the next batch takes, and whether those are suspects. Their
     /// batches take half of them and nothing else, and alternate with the other batches.
     fn next_turn(
-        &self,
+        &mut self,
         quarantine: &Quarantine,
         candidates: &[Candidate],
+        running_for: Duration,
     ) -> (Vec<RequestHash>, bool) {
+        if running_for < self.first_turn.1 {
+            return (self.first_turn.0.clone(), false);
+        }
         let function_of = |&(.., function): &Candidate| function;
         let is_suspect = |function: &RequestHash| quarantine.screened(function).is_some();
         let mut functions =
@@ -440,9 +447,10 @@ impl Screening {
             suspects.truncate(suspects.len().div_ceil(2));
             return (suspects, true);
         }
-        if self.screened.number == 0 {
+        if self.screened.number == 0 && !others.is_empty() {
             // Either these commit, or the rest come first in the next view.
             others.truncate(others.len().div_ceil(2));
+            self.first_turn = (others.clone(), running_for + TUNING.quarantine.first_turn);
         }
         (others, false)
     }
