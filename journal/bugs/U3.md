@@ -87,6 +87,11 @@ They then run in batches without other functions. The first batch of a view take
 **Cost.** While input is screened, half of the functions wait for a view's second batch. A function whose batches were open at two failures in a row gets `retry` for 2.5 s, even if it is harmless.
 Giving every function a batch of its own was tried, and was too slow in the simulator. The workers' transcripts count a listed function as one more request.
 
+**A fifth crash in one run of fifteen.** That test failed in 13 of 160 runs, 32 at a time. We first blamed the order of the suspects' groups. A trace of each batch showed that the good call did commit after four crashes.
+But its client had given up that attempt after 2 s, and the repeat needed a second batch. The poison ran in that one, 30 ms after the first. So the functions of a view's first batch now run alone for 0.5 s.
+That left 1 of 128, in which the poison seems to have run before the good call's record had been read. So suspect functions also wait for 0.5 s after a recovery. None of 192 runs then failed.
+The test is unchanged. The cost is that, while input is screened, the other half of the functions wait for 0.5 s in each view.
+
 **Still open.** With several workers, a stream kills several of them before one recovery has begun, and each counts as a crash. With three, the other client got over 700 commits in 50 s. It waited for under 4 s and four recoveries,
 but through nine crashes, where the guarantees promise four. Screening cannot keep that number: five workers can die in one epoch, before anything is known. `testing/known-bugs/stream-of-poison-starves-other-calls.py` shows that, and is expected to fail.
 Harmless calls of the poison's own function are refused with it, and if enough of their batches pass, the function is never suspected. Nothing tells a new harmless request from a new bad one before it runs.

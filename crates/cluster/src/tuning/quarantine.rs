@@ -46,7 +46,8 @@ pub(crate) struct Quarantine {
     /// heavy load, so a few later failures must not start it.
     pub(crate) soon: Duration,
     /// For how long the functions of a view's first screened batch run alone. Their clients have waited
-    /// through several crashes, and their repeats must be answered before the next one.
+    /// through several crashes, and their repeats must be answered before the next one. Suspect functions
+    /// wait as long after each recovery.
     pub(crate) first_turn: Duration,
     /// This many later failures and losses of whole machines do not count as recurrences. Further
     /// ones do, since bad input can wait behind a backlog, or use up a machine's memory.

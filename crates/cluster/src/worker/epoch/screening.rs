@@ -443,7 +443,9 @@ impl Screening {
             functions.into_iter().partition(is_suspect);
         let has_others =
             !candidates.iter().all(|it| function_of(it).is_some_and(|it| is_suspect(&it)));
-        if !(suspects.is_empty() || has_others && self.had_suspects) {
+        // Just after a recovery, the others' input may not have been read yet.
+        let is_early = running_for < TUNING.quarantine.first_turn;
+        if !(suspects.is_empty() || is_early || has_others && self.had_suspects) {
             suspects.truncate(suspects.len().div_ceil(2));
             return (suspects, true);
         }
