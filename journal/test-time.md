@@ -207,3 +207,20 @@ These were found by reading. The first was then reproduced, and the one with Cep
 | `handovers::calls_reads_timers_events_and_checkpoints_go_on` | It runs Ceph, but was among the quick tests. Those also run on the Python application, which cannot launch Ceph. | It is a slow test. |
 | `others_commit_beside_a_slow_callee_and_a_slow_timer` | It sent its call once, and a view forgets a deferred call. | It sends it until it has a reply. |
 | `a_gateway_that_is_told_to_stop_answers_the_call_that_it_has` | The gateway closed its port before it noted the drain. | It notes that first. |
+
+## What stands in the way of 15 minutes
+
+CI took 1,108 s on f6f27537. This is another run of that commit, of 1,122 s, in a fresh clone on an otherwise idle machine of 32 cores:
+
+| work | CPU time, s |
+|---|--:|
+| the simulator's seeds and the coordinators' tests | 5,500 |
+| compiling for clippy, the Python package, the tutorial, `product` and `packages` | 5,100 |
+| pytest, and the Rust tests of clusters on Python applications | 3,200 |
+| all other tests | 4,900 |
+| building the tests, by an earlier count | 4,000 |
+
+That is about 710 s of all 32 cores. The jobs that share the machine ended after 968 s, so they used about three quarters of it, and `chaos` and `zones` then needed it quiet for 154 s.
+Perfect packing would give 860 s. But the crowded runs above show what packing costs: tests with deadlines begin to fail.
+
+So the aim needs about a quarter less work, which means fewer seeds or fewer kinds of builds, or a second machine for the simulations. We kept the seeds and the builds. `cargo xtask test --only` can split the jobs between machines.
