@@ -73,16 +73,16 @@ impl Helper for Quick {
     fn finish(self: Box<Self>) {}
 }
 
-#[test]
-fn a_new_function_is_tried_in_a_helper_once_in_each_epoch_until_it_is_known_to_be_quick() {
+/// The trips in each of 200 epochs that have so many calls.
+fn trips_with(calls: usize) -> Vec<u32> {
     let function = Function { entity: "it".into(), name: "run".into(), internal: false };
     let quick = Quick { functions: [function], received: Vec::new() };
     let application: Arc<dyn Application> = Arc::new(quick.clone());
     let mut cluster =
         Lockstep::new(&application, &Placement::even(4, 1), || Box::new(quick.clone()));
-    let trips = Vec::from_iter((0..200).map(|epoch| {
+    Vec::from_iter((0..200).map(|epoch| {
         let mut batch = BatchWriter::new(GatewayId(0));
-        for ticket in 0..50 {
+        for ticket in 0..calls as u64 {
             let key = format!("{epoch} {ticket}");
             let call = Call { entity: "it", key: &key, function: "run", arguments: b"{}" };
             batch.push(&Request { ticket, id: &key, action: Action::Run(call) });
@@ -90,8 +90,14 @@ fn a_new_function_is_tried_in_a_helper_once_in_each_epoch_until_it_is_known_to_b
         let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
         let reports = cluster.run(&Input { shards, ..Input::default() });
         let replies = reports[0].replies.iter().flat_map(|(_, frame)| Reply::read_all(frame));
-        assert_eq!(replies.count(), 50);
+        assert_eq!(replies.count(), calls);
         TRIPS.take()
-    }));
-    assert_eq!((&trips[..20], &trips[180..]), (&[1; 20][..], &[0; 20][..]));
+    }))
+}
+
+#[test]
+fn a_new_function_is_tried_in_a_helper_once_in_each_epoch_until_it_has_often_been_quick() {
+    for (calls, epochs) in [(1, 128), (50, 3)] {
+        assert_eq!(trips_with(calls), [vec![1; epochs], vec![0; 200 - epochs]].concat());
+    }
 }

@@ -144,7 +144,11 @@ impl SlowRuns {
         let is_taken = !is_optional && self.name.1.is_none() && self.turns.contains_key(&entity);
         let trial = self.trials[usize::from(function.0)];
         let was_tried = trial.is_some_and(|(epoch, name)| epoch == self.epoch && name != self.name);
-        let has_trips = standing.trips > 0 && (standing.is_suspect() || !was_tried);
+        let skips_trial = was_tried && !standing.is_suspect();
+        if skips_trial {
+            self.standings[usize::from(function.0)].spend(1);
+        }
+        let has_trips = standing.trips > 0 && !skips_trial;
         if !has_trips && self.open.is_none() && !is_taken {
             return Place::Step;
         }

@@ -5,6 +5,7 @@
 //! that up. A function that is sometimes slow stays in helpers for as long as that pays, and a quick one that once
 //! seemed slow soon leaves them. A new function has a few trips, since nothing is known about it.
 //! It spends those on one request in each epoch, since on virtual machines all of them would stall a step for 30 ms.
+//! Its other runs of that epoch are in the step. They show as much, so each uses up a trip too.
 
 use std::time::Duration;
 
