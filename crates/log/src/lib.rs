@@ -115,7 +115,8 @@ pub enum Pace {
     First,
     /// Right after those.
     Second,
-    /// It has the records from elsewhere too. So it may get cuts up to 100 ms late, several at a time.
+    /// It has the records from elsewhere too. So it may get cuts 100 ms late, several at a time. Large ones
+    /// can take seconds, and so can what follows them.
     Slow,
 }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::delivery::SlowTurns;
 use super::service::{Appended, Channel, Service};
 use crate::{
     ATTACHMENT_HEADER_BYTES, LogError, MAX_RECORD_BYTES, Offset, PartOutcome, Rank, Stream, attach,
@@ -25,6 +26,7 @@ pub(super) struct Cuts {
     last: Mutex<(Instant, Duration)>,
     /// Changes when a control record that is no cut has been stored, such as a view that evicts a hub.
     pub(super) other_records: watch::Sender<()>,
+    pub(super) slow_turns: SlowTurns,
 }
 
 /// A cut on its way to the disk. Unless it is known to have arrived, the next part has it appended again.
@@ -59,6 +61,7 @@ impl Default for Cuts {
             turn: ().into(),
             last: Mutex::new((Instant::now(), Duration::ZERO)),
             other_records: watch::Sender::new(()),
+            slow_turns: SlowTurns::default(),
         }
     }
 }

@@ -2,13 +2,18 @@
 //!
 //! Calls wait until a few gateways have read a cut, but every worker reads it too. Each message takes the
 //! server's time, so the order and the number of those messages decide how soon a call is answered.
+//!
+//! Most readers are slow ones. After a stall the cuts hold the input that was late, and a megabyte for each of those
+//! would fill the server's link and stall it again. So they take turns for large batches: journal/late-input.md.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_assembly::piece;
 use futures::StreamExt;
+use tokio::sync::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +22,11 @@ use super::service::{Channel, Form, Service};
 use super::wire::Outgoing;
 use crate::tuning::TUNING;
 use crate::{LogError, Offset, Pace, Record, Stream};
+
+/// A slow reader's batch has at most this size while cuts hold no input.
+const USUAL_SLOW_BYTES: usize = 64 << 10;
+/// For larger ones. It is about an eighth of a link of 2 Gbit/s.
+const SLOW_BYTES_PER_SECOND: f64 = 32e6;
 
 pub(super) async fn send_records(
     service: Arc<dyn Service>,
@@ -38,6 +48,12 @@ pub(super) async fn send_records(
             continue;
         };
         let Some((frames, next)) = batch.transpose()? else { return Ok(()) };
+        if pace == Pace::Slow {
+            let mut turn = pin!(service.cuts().slow_turns.take(frames.len()));
+            while timeout(TUNING.embedded.heartbeat, &mut turn).await.is_err() {
+                outgoing.answer(Ok(Bytes::new())).await?;
+            }
+        }
         if pace != Pace::First {
             yield_now().await;
         }
@@ -51,6 +67,20 @@ pub(super) async fn send_records(
             let pause = TUNING.embedded.slow_read_pause.mul_f64(rand::random_range(0.8..1.0));
             let _ = timeout(pause, other_records.changed()).await;
             owed_end = service.control_bounds()?.end;
+        }
+    }
+}
+
+/// Bounds the rate at which all slow readers together get large batches.
+#[derive(Default)]
+pub(super) struct SlowTurns(Mutex<()>);
+
+impl SlowTurns {
+    /// Ends when a batch of this size may leave.
+    async fn take(&self, bytes: usize) {
+        if bytes > USUAL_SLOW_BYTES {
+            let _turn = self.0.lock().await;
+            sleep(Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND)).await;
         }
     }
 }
@@ -96,4 +126,15 @@ fn only_sound_pieces_are_emptied() {
     let mut damaged = frame::encode_all(7, [&full, &full].into_iter());
     damaged[0] ^= 1;
     assert_eq!(empty_pieces(damaged.clone().into()), damaged);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_readers_take_turns_for_large_batches_and_small_ones_pass_them() {
+    let (turns, began) = (SlowTurns::default(), tokio::time::Instant::now());
+    let millis =
+        futures::future::join_all([800_000, 1_600_000, 40_000, 800_000].map(async |bytes| {
+            turns.take(bytes).await;
+            began.elapsed().as_millis()
+        }));
+    assert_eq!(millis.await, [25, 75, 0, 100]);
 }

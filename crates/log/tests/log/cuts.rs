@@ -129,6 +129,22 @@ async fn a_slow_reader_waits_for_cuts_but_not_for_other_records() {
 }
 
 #[tokio::test]
+async fn slow_readers_get_a_large_cut_one_after_another_even_if_that_takes_longer_than_a_heartbeat()
+{
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start("127.0.0.1:0", folder.path(), 1).await.unwrap();
+    let log = connect(&server.address()).await.unwrap();
+    let slow = Vec::from_iter((0..48).map(|_| log.read_control(0, Pace::Slow)));
+    let (record, began) = (noise(1_000_000), Instant::now());
+    let cut = Part { count: 1, record: record.clone(), ..part(1, 1, 0) };
+    log.append_part(cut, Offset::MAX).await.unwrap();
+    for mut reader in slow {
+        assert!(reader.next().await.unwrap().unwrap().bytes.starts_with(&record));
+    }
+    assert!(began.elapsed() >= Duration::from_millis(1500));
+}
+
+#[tokio::test]
 async fn one_part_can_complete_more_cuts_than_the_leader_queues_at_a_time() {
     let replicas = Replicas::start().await;
     let (log, output) = (replicas.client().await, noise(MAX_RECORD_BYTES - 1000));
