@@ -68,6 +68,10 @@ impl RoundTrips {
         self.0[replica]
     }
 
+    pub(super) fn shortest(&self) -> Duration {
+        self.0.into_iter().flatten().min().unwrap_or_default()
+    }
+
     /// The follower that would be a clearly quicker leader, and by at least `gain`.
     pub(super) fn better_than(&self, leader: usize, gain: Duration) -> Option<usize> {
         let [next, last] = [1, 2].map(|step| (leader + step) % REPLICAS);

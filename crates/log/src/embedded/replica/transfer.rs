@@ -22,6 +22,10 @@ use crate::embedded::service::Service;
 use crate::embedded::wire::within;
 use crate::tuning::TUNING;
 
+/// A leader must be late for at least so many round trips. A transfer takes about seven. And where all replicas are
+/// late, their means vary so much that one often seems better for a moment.
+const ROUND_TRIPS: u32 = 100;
+
 /// Decides when a leader has been late for long enough.
 ///
 /// Leading is work, and can itself make a machine late. A leader that is late from its start shows that the
@@ -33,11 +37,14 @@ struct Lateness {
     tenure: Duration,
     /// It grows while the leader is late, and shrinks while it is not.
     late_for: Duration,
+    /// The shortest between any two replicas.
+    round_trip: Duration,
 }
 
 impl Lateness {
     fn new(inherited: Option<Duration>) -> Lateness {
-        Lateness { inherited, tenure: Duration::ZERO, late_for: Duration::ZERO }
+        let (tenure, late_for, round_trip) = Default::default();
+        Lateness { inherited, tenure, late_for, round_trip }
     }
 
     /// By how much an heir must be quicker. A new leader is busy with its clients' connections.
@@ -51,7 +58,7 @@ impl Lateness {
         self.tenure += time;
         let unproven =
             self.inherited.filter(|it| self.tenure <= TUNING.replica.min_tenure + 2 * *it);
-        let patience = unproven.unwrap_or(least);
+        let patience = unproven.unwrap_or(least).max(ROUND_TRIPS * self.round_trip);
         self.late_for = match is_late {
             true => patience.min(self.late_for + time),
             false => self.late_for.saturating_sub(time),
@@ -73,6 +80,7 @@ impl Replica {
             while leader.deposed.run_until_cancelled(sleep(interval)).await.is_some() {
                 let round_trips = *self.round_trips.lock();
                 let better = round_trips.better_than(self.peers.own, lateness.least_gain());
+                lateness.round_trip = round_trips.shortest();
                 // A late leader's timers are late too. But one long stall is no lasting lateness.
                 let time = std::mem::replace(&mut looked, Instant::now()).elapsed();
                 let patience = lateness.pass(time.min(2 * interval), better.is_some());
@@ -197,6 +205,16 @@ mod tests {
         assert_eq!(tenure(LEAST, |tick| tick % 10 < 4), None);
         assert_eq!(tenure(LEAST, |tick| tick > 300), Some((30, LEAST)));
         assert_eq!(tenure(LEAST, |tick| tick > 300 && tick % 4 != 0), Some((30, LEAST)));
+    }
+
+    #[test]
+    fn where_all_round_trips_are_long_a_leader_must_be_late_for_longer() {
+        let ticks = [2, 5, 19].map(|millis| {
+            let round_trip = Duration::from_millis(millis);
+            let mut lateness = Lateness { round_trip, ..Lateness::new(None) };
+            (1..).find(|_| lateness.pass(TICK, true).is_some()).unwrap()
+        });
+        assert_eq!(ticks, [5, 5, 19]);
     }
 
     #[test]
