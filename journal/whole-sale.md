@@ -421,3 +421,19 @@ A pause lasts from the last epoch of one view to the first new epoch of the next
 | 432 | 0.9 | 32 | 4 | 433 | 6.6 | 32 | 23 | 201 | 1.1 |
 | 433 | 12.3 | 32 | 4 | 695 | 142 | 117 | 22 | 127 | 1.8 |
 | 434 | 27.1 | 32 | 4 | 120 | 5.6 | 38 | 28 | 52 | 2.4 |
+
+## With a sound store
+
+### Its questions
+
+The last whole sale failed, and its causes are known only in part. They need 300 GB in a real store, three zones and the hosts' noise, which one machine lacks.
+
+1. Which calls to profiles slow the purchases: the reads, or the rewrites? Which flows do gateways throttle?
+2. Why was the p50 two to four times that of the short runs, and what do checkpoints wait for?
+3. Do a machine that lost power and a zone that was cut off now rejoin?
+4. Do twenty minutes with five faults then pass, with nobody's help?
+5. At which rate does the cluster break, what binds there, and do twice the workers' machines help?
+6. What does the sale take with all 96 workers as owners, and while the cluster shrinks or grows by half?
+7. How does the final build compare with b852ea0f, in turns?
+
+One cluster answers all of them, since loading the store takes longer than any other test.
