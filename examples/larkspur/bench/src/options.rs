@@ -65,6 +65,10 @@ pub struct Options {
     /// Give up after this long without any final reply
     #[arg(long, default_value = "120s", value_parser = parse_duration)]
     pub give_up_after: Duration,
+    /// Give up on calls that are open this long after the load's end, or after the closing reads
+    /// began, even while others are answered [default: never]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    pub finish_within: Option<Duration>,
     /// Bytes of history to keep in memory; the rest goes to a file in TMPDIR
     #[arg(long, default_value = "4000M", value_parser = count::<usize>)]
     pub history_memory: usize,
@@ -119,6 +123,9 @@ pub struct Scale {
     /// their own
     #[arg(long, default_value = "0", value_name = "SHARE")]
     pub profile_share: f64,
+    /// sale: this share of the calls to profiles are rewrites
+    #[arg(long, default_value = "0.5", value_name = "SHARE")]
+    pub profile_rewrites: f64,
     /// best-available: sections on sale at a time
     #[arg(long, default_value = "50", value_parser = count::<u32>)]
     pub sections: u32,
@@ -187,8 +194,10 @@ impl Options {
         ensure!(seats >= 100, "--seats must be at least 100");
         ensure!(zipf >= 0.0, "--zipf must not be negative");
         ensure!(
-            (0.0..=1.0).contains(&self.scale.profile_share),
-            "--profile-share must be between 0 and 1"
+            [self.scale.profile_share, self.scale.profile_rewrites]
+                .iter()
+                .all(|share| (0.0..=1.0).contains(share)),
+            "--profile-share and --profile-rewrites must be between 0 and 1"
         );
         ensure!(profile_bytes <= 256 * 1024, "--profile-bytes must be at most 262144");
         ensure!(

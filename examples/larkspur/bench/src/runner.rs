@@ -144,6 +144,7 @@ impl<'a, 'w> Runner<'a, 'w> {
             max_in_flight: self.sender.connections.div_ceil(self.send_loops + read_lanes),
             first_connections: first_connections as usize,
             keep: Keep::Purchases { one_in: schedule.calls().div_ceil(options.closing_reads) },
+            deadline: self.deadline(start + options.duration.as_micros() as Micros),
         };
         let (Part { index, count }, send_loops) = (self.part, self.send_loops);
         let until = move |id: u64| {
@@ -251,6 +252,10 @@ impl<'a, 'w> Runner<'a, 'w> {
         Ok(())
     }
 
+    fn deadline(&self, from: Micros) -> Option<Micros> {
+        self.sender.options.finish_within.map(|time| from + time.as_micros() as Micros)
+    }
+
     fn own_share<C: Calls>(&self, calls: C) -> impl Calls + use<C> {
         calls.skip(self.part.index).step_by(self.part.count)
     }
@@ -301,6 +306,7 @@ impl<'a, 'w> Runner<'a, 'w> {
             max_in_flight,
             first_connections: 0,
             keep,
+            deadline: self.deadline(due).filter(|_| phase == Phase::ReadBack),
         };
         self.watcher.begin(phase, due);
         self.drive(total as u64, send_loops, pace, tasks)

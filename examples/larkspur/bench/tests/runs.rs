@@ -186,6 +186,21 @@ fn a_cluster_that_never_returns_fails_the_check() {
 }
 
 #[test]
+fn calls_that_are_open_at_the_deadline_fail_the_check() {
+    let stand_in = StandIn::start(None);
+    let mut options = options(&stand_in);
+    options.give_up_after = Duration::from_secs(3600);
+    options.finish_within = Some(Duration::from_millis(200));
+    let report = run(Workload::AllBuy, &options, |progress| {
+        if progress.phase == Phase::Load {
+            stand_in.cluster.lock().refuse_every = Some(1);
+        }
+        ControlFlow::Continue(())
+    });
+    assert!(report.unwrap().check.unwrap().violations.contains_key(&Violation::Unanswered));
+}
+
+#[test]
 fn a_dead_gateway_is_skipped() {
     let stand_in = StandIn::start(None);
     let mut options = options(&stand_in);

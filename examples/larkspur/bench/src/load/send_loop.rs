@@ -55,6 +55,8 @@ pub(crate) struct Pace {
     /// connected.
     pub first_connections: usize,
     pub keep: Keep,
+    /// When to give up, even if replies still come.
+    pub deadline: Option<Micros>,
 }
 
 /// Which answers the caller wants returned. All answers go into the history in any case.
@@ -106,8 +108,8 @@ struct SendQueue {
 }
 
 /// Sends the tasks, which must be in the order in which they are due, and returns once all have
-/// been recorded. If no final reply arrives for `--give-up-after`, the tasks that have not started
-/// are dropped.
+/// been recorded. If no final reply arrives for `--give-up-after`, or the deadline passes, the
+/// tasks that have not started are dropped.
 pub(crate) fn drive(
     sender: Arc<Sender>,
     recorder: Recorder,
@@ -156,7 +158,8 @@ impl SendLoop {
                 }
                 queue.last_progress = now;
             }
-            if now - queue.last_progress > give_up_after {
+            let is_overdue = self.pace.deadline.is_some_and(|deadline| now > deadline);
+            if is_overdue || now - queue.last_progress > give_up_after {
                 if self.gateways.in_flight() == 0 {
                     break;
                 }

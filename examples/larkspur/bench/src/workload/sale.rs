@@ -56,10 +56,11 @@ impl Traffic for Sale {
         let seat = show * (self.hot_seats + self.quiet_seats) + place;
         let fan = rng.random_range(0..self.fans);
         // These are drawn last, so that the purchases that remain are the same for any share.
-        let Scale { profile_share, profile_bytes, profile_copies, .. } = self.scale;
+        let Scale { profile_share, profile_rewrites, profile_bytes, profile_copies, .. } =
+            self.scale;
         if !rng.random_bool(profile_share) {
             Call::Purchase { seat: seat as u32, fan }
-        } else if rng.random() {
+        } else if !rng.random_bool(profile_rewrites) {
             Call::GetProfile { wallet: fan }
         } else {
             let profile = Profile::new(rng.random(), profile_bytes, profile_copies);
