@@ -26,7 +26,7 @@ Series = dict[str, list[tuple[float, Figures]]]
 
 RECORD_SECONDS = 2
 METRIC = re.compile(r"^epochwright_(\S+) (\S+)$", re.MULTILINE)
-BULKY = re.compile(r"_bucket|_function_|straggler_seconds_count")
+BULKY = re.compile(r"_bucket|worker_function_|function_seconds_sum|straggler_seconds_count")
 #: A spell is slow while a call takes this many times the run's median p99.
 SLOW_FACTOR = 3
 
