@@ -27,7 +27,7 @@ use crate::{Run, scenario};
 
 /// Runs one seed. `trace` prints what happens.
 pub fn deletions(seed: u64, trace: bool) -> Run {
-    let reshape = |world: &mut World| match seed {
+    let reshape = |world: &mut World| match crate::application_seed(seed) {
         crate::MAP_SEEDS.. => crate::timers::add_timers(world, seed),
         _ => world.application = Arc::new(RandomApplication::with_deletions(seed)),
     };

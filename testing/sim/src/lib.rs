@@ -113,8 +113,6 @@ pub const CRAMPED_SEEDS: u64 = 1 << 29;
 pub const PLACED_SEEDS: u64 = 1 << 30;
 /// In seeds with this bit, most calls come from the public, and functions ask who began their transactions.
 pub const CALLER_SEEDS: u64 = 1 << 26;
-/// In seeds with this bit, workers often need copies from their peers, and some faults aim at those.
-pub const COPY_SEEDS: u64 = 1 << 23;
 /// In seeds with this bit, workers have the memory for standbys, and some faults aim at those.
 pub const ROOMY_SEEDS: u64 = 1 << 31;
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
@@ -129,6 +127,14 @@ pub const MAP_SEEDS: u64 = 1 << 34;
 pub const TINY_SEEDS: u64 = 1 << 40;
 /// From this seed on, most calls use the answer of a hot entity, and get forecasts of it at once.
 pub const FORECAST_SEEDS: u64 = 1 << 41;
+/// In seeds with this bit, workers often need copies from their peers, and some faults aim at those.
+/// The rest of the seed chooses the application.
+pub const COPY_SEEDS: u64 = 1 << 42;
+
+/// The part of a seed that is compared with [`MAP_SEEDS`] and the other first seeds of applications.
+fn application_seed(seed: u64) -> u64 {
+    seed & !COPY_SEEDS
+}
 
 /// How often each notable event happened, so that tests can notice runs that exercise nothing.
 pub type Counts = BTreeMap<&'static str, u64>;

@@ -21,7 +21,7 @@ const STREAMS: usize = 8;
 
 /// Runs one seed. `trace` prints what happens.
 pub fn streams(seed: u64, trace: bool) -> Run {
-    let has_allocators = seed >= FORECAST_SEEDS;
+    let has_allocators = crate::application_seed(seed) >= FORECAST_SEEDS;
     let has_timers = seed.is_multiple_of(4) && !has_allocators;
     let configure = |world: &mut World| {
         match seed % 4 {

@@ -41,7 +41,7 @@ pub fn timers(seed: u64, trace: bool) -> Run {
 
 /// Replaces the application with one that sets timers and emits events.
 pub(crate) fn add_timers(world: &mut World, seed: u64) {
-    let application = match seed {
+    let application = match crate::application_seed(seed) {
         crate::MAP_SEEDS.. => RandomApplication::with_everything(seed, DELAY_UNIT),
         _ => RandomApplication::with_timers(seed, DELAY_UNIT),
     };

@@ -93,23 +93,24 @@ impl World {
         }
         config.aims_at_copies = seed & crate::COPY_SEEDS != 0;
         config.has_copies = config.aims_at_copies || seed.is_multiple_of(2);
+        let kind = crate::application_seed(seed);
         let application = match config.hot_calls {
-            _ if seed >= crate::FORECAST_SEEDS => {
+            _ if kind >= crate::FORECAST_SEEDS => {
                 config.settings.retention.is_eager_to_forecast = true;
                 (config.batch_calls, config.has_cheap_calls) = (12, true);
                 RandomApplication::with_allocators(rng.roll())
             }
-            _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
+            _ if kind >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),
                 _ => RandomApplication::with_maps(rng.roll()).with_tiny_limit(rng.roll()),
             },
-            _ if seed >= crate::MAP_SEEDS => RandomApplication::with_maps(rng.roll()),
-            _ if seed >= crate::ESCROW_SEEDS => {
+            _ if kind >= crate::MAP_SEEDS => RandomApplication::with_maps(rng.roll()),
+            _ if kind >= crate::ESCROW_SEEDS => {
                 config.settings.retention.is_eager_to_grant = true;
                 (config.batch_calls, config.has_cheap_calls) = (12, true);
                 RandomApplication::with_sums(rng.roll())
             }
-            _ if seed >= crate::COUNTING_SEEDS => RandomApplication::with_counters(rng.roll()),
+            _ if kind >= crate::COUNTING_SEEDS => RandomApplication::with_counters(rng.roll()),
             0 => RandomApplication::new(rng.roll()),
             _ => RandomApplication::with_hot_entities(rng.roll()),
         };
