@@ -3,6 +3,7 @@
 mod agreement;
 mod bad_calls;
 mod club;
+mod copied_folder;
 mod damage;
 mod diagnosis;
 mod full_log;
