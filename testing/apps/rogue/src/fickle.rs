@@ -82,6 +82,16 @@ impl Fickle {
         self.after(Duration::from_millis(100)).keep_filling(bytes);
     }
 
+    pub fn fill_others_later(&mut self, runs: String, others: u32) {
+        self.after(Duration::ZERO).fill_others(runs, others);
+    }
+
+    /// Writes about 900 kB to each.
+    pub fn fill_others(&mut self, runs: String, others: u32) -> Result<()> {
+        self.balance += 1;
+        (0..others).try_for_each(|key| self.entity::<Fickle>(&key.to_string()).fill(&runs, 900_000))
+    }
+
     /// Pays a random sum to each, and returns and emits the sums. It does so again `later` times.
     pub fn pay(&mut self, to: Vec<String>, asks: bool, later: u8) -> Result<Vec<(String, i64)>> {
         let mut sums = Vec::new();

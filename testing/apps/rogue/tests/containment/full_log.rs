@@ -1,4 +1,5 @@
-//! Timers fill a log of 64 MiB while the store is away. See journal/bugs/K28.md.
+//! Timers fill a log of 64 MiB while the store is away, or write more than it has room for.
+//! See K28 and H105 in journal/bugs.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -26,7 +27,7 @@ fn on_small_disks(rig: &Rig, ports: Range<u16>) -> Vec<Started> {
     let addresses = Vec::from_iter(ports.map(|port| format!("127.0.0.1:{port}")));
     let mut nodes = Vec::from_iter(addresses.iter().enumerate().map(|(number, address)| {
         let disk = rig.path(&format!("disk-{number}"));
-        fs::create_dir(&disk).and_then(|()| fs::write(disk.join("small-disk"), "")).unwrap();
+        fs::create_dir_all(&disk).and_then(|()| fs::write(disk.join("small-disk"), "")).unwrap();
         let mut log = Command::new(env!("CARGO_BIN_EXE_rogue"));
         log.args(["log", "--listen", address, "--dir"]).arg(disk.join("log"));
         log.args((addresses.len() > 1).then(|| format!("--replicas={}", addresses.join(","))));
@@ -95,4 +96,41 @@ fn outlast_an_outage(servers: u16) {
     let first = rounds();
     assert!(back.elapsed() < Duration::from_secs(30), "it took {:?}", back.elapsed());
     eventually("timers to go on", || (rounds() > first).then_some(()));
+}
+
+#[test]
+fn a_timer_that_writes_more_than_the_log_has_room_for_ends_no_view_and_runs_once_it_fits() {
+    let (rig, ports) = (Rig::start(2), Lease::acquire().unwrap());
+    let (other_file, runs) = (rig.path("disk-0/other"), rig.path("runs"));
+    fs::create_dir(rig.path("disk-0")).unwrap();
+    // It leaves 12 MiB from the start, so no report of the log has more.
+    File::create(&other_file).unwrap().set_len(52 << 20).unwrap();
+    let _nodes = on_small_disks(&rig, ports.first..ports.first + 1);
+    rig.await_checkpoint();
+    let args = json!({"runs": runs, "others": 16});
+    let reply = rig.client.insist(&[fickle("set", "a", "fill_others_later", args)]).remove(0);
+    assert_eq!(reply["outcome"], "committed");
+
+    let has_refused = || {
+        let logs = rig.log("worker-0") + &rig.log("worker-1");
+        logs.contains("the log has no room for an epoch")
+    };
+    let commits = || {
+        let id = format!("{:?}", Instant::now());
+        rig.client.insist(&[fickle(&id, "a", "balance", json!({}))])[0]["result"].as_i64().unwrap()
+    };
+    let fills = || fs::metadata(&runs).map_or(0, |it| it.len());
+    for round in 1..=3 {
+        let before = fills();
+        eventually("the timer to be tried", || {
+            assert!(!has_refused(), "the timer ended a view");
+            (fills() >= before + 16).then_some(())
+        });
+        assert_eq!(rig.client.call(&format!("add {round}"), "", "add")["result"], round);
+    }
+    assert_eq!(commits(), 0);
+
+    fs::remove_file(other_file).unwrap();
+    assert_eq!(eventually("the timer to commit", || Some(commits()).filter(|it| *it > 0)), 1);
+    assert!(!has_refused(), "the timer ended a view");
 }
