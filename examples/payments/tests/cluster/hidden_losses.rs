@@ -14,13 +14,20 @@ use futures::future::join_all;
 use payments::invoice::{Invoice, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 
 use crate::events::{check_out, read};
-use crate::{ask_log, eventually, has_charges, ledger, start};
+use crate::{PAYMENTS, ask_log, eventually, has_charges, ledger, start};
 
-/// Passes a connection on to the log. If `loses` is set, the answer to the next events does not come back.
-async fn relay(mut worker: TcpStream, log: String, loses: Arc<AtomicBool>) -> Result<()> {
+/// Which of the log's answers to events do not come back.
+#[derive(Default)]
+struct Loses {
+    next: AtomicBool,
+    all_but_refusals: AtomicBool,
+}
+
+/// Passes a connection on to the log.
+async fn relay(mut worker: TcpStream, log: String, loses: Arc<Loses>) -> Result<()> {
     let mut log = TcpStream::connect(log).await?;
     let (mut asked, mut answer, mut is_doomed) = (Vec::new(), [0; 4096], false);
     let has = |bytes: &[u8], word: &[u8]| bytes.windows(word.len()).any(|it| it == word);
@@ -32,12 +39,17 @@ async fn relay(mut worker: TcpStream, log: String, loses: Arc<AtomicBool>) -> Re
                 anyhow::ensure!(count? > 0);
                 is_doomed |= has(&asked[..asked.len().min(100)], b"charges")
                     && has(&asked[old..], b"position")
-                    && loses.swap(false, Ordering::SeqCst);
+                    && loses.next.swap(false, Ordering::SeqCst);
                 log.write_all(&asked[old..]).await?;
             }
             count = log.read(&mut answer) => {
                 let count = count?;
                 anyhow::ensure!(count > 0 && !is_doomed);
+                let is_lost = loses.all_but_refusals.load(Ordering::SeqCst)
+                    && has(&asked[..asked.len().min(100)], b"charges")
+                    && has(&asked, b"position")
+                    && !has(&answer[..count], b"older copy");
+                anyhow::ensure!(!is_lost);
                 worker.write_all(&answer[..count]).await?;
             }
         }
@@ -49,12 +61,11 @@ async fn get_all(cluster: &Cluster) -> reqwest::Response {
     reqwest::get(&url).await.unwrap()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_repeat_does_not_make_up_for_an_event_that_an_older_copy_lacks() -> Result<()> {
-    let (dir, mut cluster, client) = start(&["--workers", "1", "--no-restart"])?;
+/// Starts the worker again, behind a [`relay`].
+async fn relay_worker(cluster: &Cluster) -> Result<(Child, Arc<Loses>)> {
     let worker = cluster.manifest().process("worker-0")?.clone();
     let log = worker.option("--log")?.rsplit('/').next().unwrap().to_owned();
-    let (listener, loses) = (TcpListener::bind("127.0.0.1:0").await?, Arc::<AtomicBool>::default());
+    let (listener, loses) = (TcpListener::bind("127.0.0.1:0").await?, Arc::<Loses>::default());
     let proxy = listener.local_addr()?.to_string();
     let mut command = Command::new(&worker.command[0]);
     command.args(worker.command[1..].iter().map(|it| it.replace(&log, &proxy))).kill_on_drop(true);
@@ -65,29 +76,86 @@ async fn a_repeat_does_not_make_up_for_an_event_that_an_older_copy_lacks() -> Re
         }
     });
     cluster.kill("worker-0")?;
-    let _worker = command.spawn()?;
+    Ok((command.spawn()?, loses))
+}
+
+async fn copy_topic(cluster: &Cluster) -> Result<()> {
+    let paths = ["log-0/topics/charges", "older"].map(|it| cluster.dir().join(it));
+    assert!(Command::new("cp").arg("-a").args(paths).status().await?.success());
+    Ok(())
+}
+
+fn put_older_copy_back(cluster: &mut Cluster) -> Result<()> {
+    let topic = cluster.dir().join("log-0/topics/charges");
+    cluster.kill("log-0")?;
+    fs::remove_dir_all(&topic)?;
+    fs::remove_dir_all(cluster.dir().join("log-0/topic-ends"))?;
+    fs::rename(cluster.dir().join("older"), topic)?;
+    cluster.revive("log-0")
+}
+
+async fn await_the_loss(cluster: &Cluster) {
+    eventually("it names the loss", async || {
+        let response = get_all(cluster).await;
+        assert_eq!(response.status(), 503, "a reader was let past the gap");
+        response.text().await.unwrap().contains("accept-loss charges")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_does_not_make_up_for_an_event_that_an_older_copy_lacks() -> Result<()> {
+    let (_dir, mut cluster, client) = start(&["--workers", "1", "--no-restart"])?;
+    let (_worker, loses) = relay_worker(&cluster).await?;
 
     check_out(&client, 0..1).await;
     read(&client, "charges", None).await?;
-    loses.store(true, Ordering::SeqCst);
+    loses.next.store(true, Ordering::SeqCst);
     check_out(&client, 1..2).await;
     assert!(read(&client, "charges", None).await?.len() > 2, "a repeat alone is no loss");
-    let (topic, older) = (dir.path().join("log-0/topics/charges"), dir.path().join("older"));
-    assert!(Command::new("cp").arg("-a").args([&topic, &older]).status().await?.success());
+    copy_topic(&cluster).await?;
     check_out(&client, 2..3).await;
     read(&client, "charges", None).await?;
 
-    cluster.kill("log-0")?;
-    fs::remove_dir_all(&topic)?;
-    fs::remove_dir_all(dir.path().join("log-0/topic-ends"))?;
-    fs::rename(older, topic)?;
-    cluster.revive("log-0")?;
-    loses.store(true, Ordering::SeqCst);
+    put_older_copy_back(&mut cluster)?;
+    loses.next.store(true, Ordering::SeqCst);
     check_out(&client, 3..4).await;
-    eventually("it names the loss", async || {
-        let response = get_all(&cluster).await;
-        assert_eq!(response.status(), 503, "a reader was let past the gap");
-        response.text().await.unwrap().contains("accept-loss charges")
+    await_the_loss(&cluster).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_whose_worker_dies_before_its_answer_hides_no_lost_event() -> Result<()> {
+    let options = ["--workers", "1", "--runners", "0", "--no-restart"];
+    let (dir, mut cluster, client) = start(&options)?;
+    let (mut worker, loses) = relay_worker(&cluster).await?;
+    check_out(&client, 0..1).await;
+    read(&client, "charges", None).await?;
+    copy_topic(&cluster).await?;
+    check_out(&client, 1..2).await;
+    read(&client, "charges", None).await?;
+
+    put_older_copy_back(&mut cluster)?;
+    let log = cluster.manifest().process("gateway-0")?.option("--log")?.parse()?;
+    let log = epochwright_log::connect(&log).await?;
+    let end = async || ask_log(async || log.topics().bounds("charges").await).await[0].end;
+    let older_end = end().await;
+    loses.all_but_refusals.store(true, Ordering::SeqCst);
+    check_out(&client, 2..3).await;
+    eventually("the worker goes on after the refusal", async || end().await > older_end).await;
+    worker.kill().await?;
+    cluster.kill("worker-0")?;
+    cluster.revive("worker-0")?;
+    check_out(&client, 3..4).await;
+    await_the_loss(&cluster).await;
+
+    let mut accept = Command::new(PAYMENTS);
+    accept.args(["accept-loss", "charges", "--dir"]).arg(dir.path());
+    let output = accept.output().await?;
+    assert!(output.status.success(), "{output:?}");
+    check_out(&client, 4..5).await;
+    eventually("later events are served", async || {
+        get_all(&cluster).await.text().await.unwrap().contains(r#""key":"4""#)
     })
     .await;
     Ok(())
