@@ -39,6 +39,7 @@ Telling the two apart would take a digest of each append in the cuts. With Kafka
 A topic can go back only while the log is stopped, so the log looks once for each connection and topic.
 
 **Test.** `an_older_copy_takes_no_event_from_one_who_knows_of_more`. The script that showed the case on real processes held in 2 of 2 runs, and is gone.
+`an_append_whose_worker_dies_before_its_answer_hides_no_lost_event` replaces it. Only the log's refusals reach its worker, which dies once its append is stored.
 
 **Still open** for events that no cut had reported when the next append began, which are those of the last moments before the log stopped. They still depend on the count above.
 The log's note of each topic's end shows such a loss too, unless it was put back with the topic. No test shows this rest.

@@ -15,6 +15,7 @@
 **Fix.** `up` gives its nodes the device and the inode of their folder of logs, and both ends of a link send that with their protocol's number. Commands, and nodes that were started by hand, send 0 and meet anyone.
 
 **Test.** `the_nodes_of_two_folders_refuse_each_other`. The script that showed the case on real processes failed in one run before, held in 3 of 3 after, and is gone.
+`up_gives_the_nodes_of_a_copy_another_number_than_those_of_its_original` reads the numbers of real nodes.
 
 **Cost.** Eight bytes for each connection.
 
