@@ -17,7 +17,7 @@ Nothing remembers which timer caused the refusal, and a timer is never given up.
 **Fix.** The log says each second how many bytes of work it would take. A transaction that writes more is shed: a call gets `retry`, and a timer stays due. The plan records that, so a replay has no such rule.
 
 **Test.** `only_a_call_that_writes_more_than_the_log_has_room_for_is_shed`. The script that showed the case had failed in three runs of three. In one run after the fix, no view ended in 45 s, and it is gone. We did not measure the other calls meanwhile.
-`a_timer_that_writes_more_than_the_log_has_room_for_ends_no_view_and_runs_once_it_fits` replaces it, with a timer of 14 MB and a disk of 12 MiB.
+`a_timer_that_writes_more_than_the_log_has_room_for_ends_no_view_and_runs_once_it_fits` replaces it, with a timer of 14 MB and a disk of 12 MiB. Without the log's reports it fails, but no view ends, probably since those writes fit once they are compressed.
 
 **Cost.** Writes count as they are before compression, so one that would just have fitted is shed too.
 
