@@ -90,6 +90,25 @@ fn under_an_uneven_load_only_what_must_move_does() {
     }
 }
 
+/// See journal/bugs/B311.md.
+#[test]
+fn a_join_that_is_placed_by_load_leaves_nobody_a_fifth_above_the_mean_count() {
+    // The newcomer could take a few hot partitions, or all that is light beside a single one.
+    for (hot, heat) in [(24, 70.0), (1, 400.0)] {
+        let mut rig = Rig::running(4);
+        let mut work = noise();
+        (0..hot).for_each(|nth| work[nth + nth / 3] = heat);
+        rig.work = Some(work);
+        rig.run(5000);
+        rig.start(4);
+        assert_eq!(rig.run(2000), 1);
+        let placed = counts(&rig);
+        assert!(placed.iter().any(|it| *it > 205), "{placed:?} is not placed by load");
+        assert!(placed.iter().all(|it| *it <= 245), "{placed:?}");
+        assert_eq!(rig.run(60_000), 0);
+    }
+}
+
 #[test]
 fn no_move_discards_the_first_checkpoint_of_a_view() {
     let mut rig = Rig::running(8);

@@ -1,7 +1,8 @@
 //! Placement that gives workers equal load, when partitions have different weights.
 //!
 //! Partitions without an owner go, heaviest first, to the worker with the least load. Then the
-//! workers that may gain partitions take them from the worker with the most load. Each move takes
+//! workers that may gain partitions take the lightest ones of each worker that has too many, and
+//! after that take them from the worker with the most load. Each of those moves takes
 //! the partition that best evens out the two, so few partitions move. Ownerless partitions of about
 //! the median weight are interchangeable, so each worker gets adjacent ones, which load in fewer
 //! requests.
@@ -78,6 +79,16 @@ pub(crate) fn deal(
         .into_iter()
         .zip(usual)
         .for_each(|(successor, orphan)| assignments[successor].add(orphan));
+
+    // This comes first, since the owner of a hot partition may fill all the takers' room.
+    for giver in 0..workers {
+        while assignments[giver].partitions.len() > max_count
+            && let Some(taker) = lightest(&assignments, &may_take)
+        {
+            let partition = assignments[giver].remove(0);
+            assignments[taker].add(partition);
+        }
+    }
 
     // Every move lowers the sum of the squares of the workers' weights, so the loop ends.
     let slack = SLACK * weights.iter().sum::<f64>() / workers as f64;
