@@ -41,7 +41,7 @@ impl Snapshots {
         is_checked: fn(u8) -> bool,
         check: &Check,
     ) -> Result<(), Error> {
-        let mut detour = Detour::new(self, view, manifest);
+        let mut detour = Detour::new(self, view, manifest).for_kinds(is_checked);
         loop {
             let stacks = detour.manifest.stacks().filter(|(id, _)| is_checked(id.kind));
             let stacks = stacks.map(|(_, stack)| stack).collect();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_cluster::{View, ViewNumber};
-use epochwright_engine::Secret;
+use epochwright_engine::{Secret, kind};
 
 use crate::manifest::Manifest;
 use crate::mend::{Patch, Salvage, Wanted};
@@ -34,6 +34,14 @@ impl Detour {
     pub(crate) fn new(snapshots: &Snapshots, view: &View, manifest: Manifest) -> Self {
         let (snapshots, avoided) = (snapshots.clone(), BTreeSet::new());
         Self { snapshots, manifest, view: view.number, secret: view.secret, next_part: 0, avoided }
+    }
+
+    /// Forgets the other kinds, whose loss then does not count. The IDs stay, to tell which values are live.
+    pub(crate) fn for_kinds(mut self, is_read: impl Fn(u8) -> bool) -> Self {
+        for stacks in self.manifest.partitions.values_mut() {
+            stacks.retain(|kind, _| is_read(*kind) || *kind == kind::VALUE_ID);
+        }
+        self
     }
 
     /// Takes the object that `error` names out of the manifest, or fails if something that is `wanted`

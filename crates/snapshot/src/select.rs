@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{Partition, PartitionId, Selection, kind};
+use epochwright_engine::{Partition, PartitionId, Selection};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -81,12 +81,10 @@ impl CheckpointReader {
             loaded => return loaded,
         };
         let partitions = ids.iter().map(|id| (*id, self.manifest.partitions[id].clone())).collect();
-        let mut manifest = Manifest { partitions, ..Manifest::default() };
+        let manifest = Manifest { partitions, ..Manifest::default() };
         let kinds = selection.kinds();
-        for stacks in manifest.partitions.values_mut() {
-            stacks.retain(|kind, _| kinds.contains(kind) || *kind == kind::VALUE_ID);
-        }
-        let mut detour = Detour::new(&self.snapshots, &self.view, manifest);
+        let mut detour = Detour::new(&self.snapshots, &self.view, manifest)
+            .for_kinds(|kind| kinds.contains(&kind));
         loop {
             detour.avoid(error, Wanted { selection: Some(selection), lost }).await?;
             let rest =
