@@ -121,6 +121,23 @@ fn a_failover_leaves_equal_shares_and_needs_no_load() {
     }
 }
 
+/// See journal/bugs/B311.md.
+#[test]
+fn shares_become_equal_after_a_failover_in_which_only_one_survivor_is_known_to_have_standbys() {
+    let mut rig = Rig::running(4).quiet();
+    rig.workers[0].keeps_standbys = true;
+    rig.run(500);
+    rig.kill(1);
+    rig.start(1);
+    assert_eq!(rig.run(3000), 1);
+    assert_eq!(
+        [0, 1, 2, 3].map(|worker| rig.owned(rig.view(), worker) > 256),
+        [true, false, false, false]
+    );
+    assert_eq!(rig.run(20_000), 1);
+    assert_equal_shares(&rig);
+}
+
 #[test]
 fn a_failover_waits_for_the_store_only_if_a_partition_has_no_standby_left() {
     for (killed, keeps_standbys, views) in [(1, true, 1), (2, true, 0), (1, false, 0)] {
