@@ -18,4 +18,3 @@ Each of these was merged without its changes. `git log --first-parent COMMIT` sh
 | ca67b967..31cfb2a2 | Fewer requests for cold values, whose reads yield to checkpoints. The [whole sale](whole-sale.md) needs it. | Not run on real processes. |
 | ca67b967..5cf7b7fd | An heir that is replaced again rests, and a new worker lists less of the store. The whole sale needs both. | Not run on real processes. |
 | 5a1867ab | A shorter trial of new functions in helpers, which [delays each heir](episodes.md). | Not timed. |
-| ca67b967..58d4e987 | Tests on real processes for K7, W150 and H105, and seeds of copies that differ from the recorded ones. | Built only against older libraries. 6283b180 is in the product. |

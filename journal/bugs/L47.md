@@ -26,7 +26,7 @@ A note cannot be computed if an indexed field is itself a large value that is lo
 **Fix.** We then built the second option: what the runtime notes for itself is no large value. A note of over 255 bytes is the only entry of a sorted map, which mirrors have, and its field says so in one byte (`note_form.rs`).
 So a short note costs what it did, and earlier notes are read as before. Only a note of over 1 MiB, with copies of converted values, is still a large value.
 
-**Test.** `an_entity_whose_indexed_value_is_lost_can_be_deleted` and [B64](B64.md)'s test were expected to fail before. The first test above now passes without computing a note, so no test runs that on real processes any more.
+**Test.** `an_entity_whose_indexed_value_is_lost_can_be_deleted` and [B64](B64.md)'s test were expected to fail before. The first test above now passes without computing a note. `a_long_note_that_is_lost_locks_no_order` computes those that b852ea0f wrote.
 
 **Cost.** A long note stays in memory, as its index entries do, and is stored twice.
 

@@ -383,7 +383,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B64](B64.md) | A lost index note still stops upgrades, backups and purges | partly fixed |
 | [B190](B190.md) | No user could watch at a gateway with credentials | fixed |
 | [B310](B310.md) | A former worker 0 reported a lost checkpoint | fixed |
-| [B311](B311.md) | A join that is placed by load leaves the others above their limit | open |
+| [B311](B311.md) | A join that is placed by load leaves the others above their limit | fixed |
+| [B470](B470.md) | Lost replies stopped an upgrade, if their object also had a dead value | fixed |
 
 ## Shortfalls that the documents admitted
 
