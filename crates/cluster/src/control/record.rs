@@ -110,7 +110,7 @@ pub struct Pace {
     pub work_micros: u32,
     #[serde(rename = "_2")]
     pub steps: u8,
-    /// It left calls waiting or shed some, or a gateway's backlog keeps growing.
+    /// It left many calls waiting or refused many, or a gateway's backlog keeps growing.
     #[serde(rename = "_3", skip_serializing_if = "is_default")]
     pub is_backlogged: bool,
     /// Those that it began, and the time that the runs of functions took.

@@ -6,7 +6,7 @@
 //! So the limit is learned: it is the rate of calls for each owner when they were last *strained*, whatever the cause.
 //! That is when all epochs of half a second
 //!
-//! - leave calls waiting, or shed them; or
+//! - leave many calls waiting, or shed them; or
 //! - take much longer than their steps' round trips explain, with a good part of that time spent on work.
 //!
 //! A late owner makes epochs long too, but its round trips explain that. And the backlog of a pause does not count.

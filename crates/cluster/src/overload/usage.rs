@@ -6,8 +6,12 @@ use std::time::Duration;
 use epochwright_engine::{Cost, Function, FunctionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, Flow, Flows, Waiting};
+use super::{Client, Flow, Flows, Tuning, Waiting};
 use crate::Pace;
+
+/// A backlog counts against the owners if it has more than one call for so many that ran. A rare function may wait or be
+/// throttled for a reason of its own, such as a slow store. More owners would not help it, and would slow all others.
+const STARTED_FOR_EACH_LEFT: u64 = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -84,10 +88,16 @@ impl Usage {
             took_micros: micros(self.took),
             work_micros: micros(self.total_work),
             steps: steps.try_into().unwrap_or(u8::MAX),
-            is_backlogged: self.queued + self.refused > 0 || self.is_overloaded,
+            is_backlogged: self.is_backlogged(),
             calls: self.started.try_into().unwrap_or(u32::MAX),
             run_micros: micros(self.costs.values().map(|it| it.time).sum()),
         }
+    }
+
+    fn is_backlogged(&self) -> bool {
+        // One call that is shed makes its gateway report an overload.
+        STARTED_FOR_EACH_LEFT * (self.queued + self.refused) > self.started
+            || (self.is_overloaded && self.longest_wait > Some(Tuning::DEFAULT.queue_wait))
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -116,4 +126,18 @@ impl Usage {
             sum.bytes += bytes;
         }
     }
+}
+
+#[test]
+fn a_few_calls_that_wait_or_are_refused_among_many_are_no_backlog() {
+    let is_backlogged = |queued, refused, is_overloaded, millis| {
+        let longest_wait = Some(Duration::from_millis(millis));
+        let usage = Usage { queued, refused, is_overloaded, longest_wait, ..Usage::default() };
+        Usage { started: 4000, ..usage }.pace(3).is_backlogged
+    };
+    assert!(!is_backlogged(40, 40, true, 30));
+    assert!(!is_backlogged(0, 0, false, 500));
+    assert!(is_backlogged(400, 0, false, 30));
+    assert!(is_backlogged(0, 400, false, 30));
+    assert!(is_backlogged(0, 0, true, 500));
 }
