@@ -279,6 +279,7 @@ async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task
     let garbage_counts: Vec<_> = tasks.extract_if(.., |task| task.count_garbage).collect();
     let segments =
         Vec::from_iter(garbage_counts.iter().flat_map(|task| task.inputs.iter().copied()));
+    writer.learn(&segments).await?;
     let mut value_indexes =
         writer.snapshots.for_indexes().value_indexes(writer.secret, &segments).await?.into_iter();
     for task in garbage_counts {

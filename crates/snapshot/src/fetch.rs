@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 
 use crate::block::Framing;
 use crate::name::ObjectName;
 use crate::{Error, Part, Snapshots};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub object: ObjectName,
     pub offset: u64,

@@ -92,8 +92,7 @@ impl Reader {
         with_neighbours: bool,
     ) -> Result<Vec<Found>, Error> {
         if let Source::Announced(announced) = &self.0
-            && let Some(outdated) = announced.outdated()
-            && let Some(found) = outdated.guess_value(wanted, with_neighbours).await?
+            && let Some(found) = announced.guess_value(wanted, with_neighbours).await?
         {
             return Ok(found);
         }
@@ -120,10 +119,20 @@ impl Reader {
 }
 
 impl Announced {
-    /// Most values stay where they are, so newer manifests are read only for one that has not.
-    fn outdated(&self) -> Option<Writer> {
-        let newest = Arc::clone(&self.newest.lock());
-        self.opened.lock().as_ref().filter(|(it, _)| !it.covers(&newest)).map(|it| it.1.clone())
+    /// Most values stay where they are, so manifests are read only for one that is not where the hints say.
+    /// Without hints, the manifests of an older checkpoint serve as such.
+    async fn guess_value(
+        &self,
+        wanted: &Absent,
+        with_neighbours: bool,
+    ) -> Result<Option<Vec<Found>>, Error> {
+        let (indexes, newest) = (&self.snapshots.value_indexes, Arc::clone(&self.newest.lock()));
+        let outdated = self.opened.lock().clone().filter(|(it, _)| !it.covers(&newest));
+        let stack = outdated.and_then(|(_, writer)| writer.values_of(wanted.partition));
+        let mut known = indexes.known(&stack.unwrap_or_default());
+        known.extend(indexes.hints.lock().of_partition(wanted.partition));
+        let secret = &newest.checkpoint.view.secret;
+        self.snapshots.guess_value(secret, &known, wanted, with_neighbours).await
     }
 
     async fn open(&self, scope: &Arc<Scope>) -> Result<Writer, Error> {

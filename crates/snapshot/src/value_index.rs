@@ -3,8 +3,8 @@
 //! A value may be in any segment of its stack, and a stack can have hundreds. Reading their stored
 //! indexes for each lookup would be far too slow, so each is converted once to a compact *value
 //! index*. Segments never change, so a value index cannot go stale, and it outlives the view. A
-//! worker builds the indexes of its own segments as it writes them, and those of inherited segments
-//! when it first needs them. Each of those costs a request, so none is ever read twice.
+//! worker builds the indexes of its own segments as it writes them. Those of inherited segments cost a
+//! request each, unless it has them as [hints](crate::hints). It reads them a few at a time, or when it needs them.
 //!
 //! If a segment's stored index is lost, its value index has the blocks that can be found without it.
 
@@ -14,12 +14,18 @@ use std::sync::Arc;
 use epochwright_engine::{PartitionId, Secret, id_hash, kind};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::block::{HEADER_BYTES, length_of_block};
 use crate::fetch::Extent;
-use crate::manifest::Manifest;
+use crate::hints::Hints;
+use crate::manifest::{MAX_OBJECT_BYTES, Manifest};
 use crate::segment::{Entry, Segment};
-use crate::{Error, Snapshots, compression};
+use crate::{Error, Snapshots, Writer, compression};
+
+/// How many indexes all keepers together read at once, while no call waits for them. At 20 ms a request, that is a
+/// quarter of a million in half a minute. More would only queue in the store, ahead of checkpoints.
+pub(crate) const BACKGROUND_READS: usize = 192;
 
 /// Different keys may have the same hash, so a reader checks the key in the block.
 pub(crate) type KeyHash = u32;
@@ -30,14 +36,20 @@ pub(crate) fn key_hash(secret: &Secret, key: &[u8]) -> KeyHash {
 }
 
 /// The index of one segment of large values, each of which has its own block.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct ValueIndex {
-    whole: Extent,
+    /// The segment's blocks.
+    pub whole: Extent,
     /// Where each block begins, and where the last one ends.
     offsets: Box<[u64]>,
     /// Each block's hash and number, in order of hash.
     by_hash: Box<[(KeyHash, u32)]>,
     /// Why it may lack some of the segment's values.
+    #[serde(skip)]
     pub damage: Option<Error>,
+    /// This process has made it from the segment, so it is no hint.
+    #[serde(skip)]
+    is_first_hand: bool,
 }
 
 /// What can be found of a segment of large values.
@@ -71,7 +83,20 @@ impl ValueIndex {
             offsets: offsets.into(),
             by_hash: by_hash.into(),
             damage: None,
+            is_first_hand: true,
         }
+    }
+
+    /// Whether the store may have a value that this lacks.
+    pub(crate) fn is_doubtful(&self) -> bool {
+        self.damage.is_some() || !self.is_first_hand
+    }
+
+    /// Whether each of its blocks has a place in an object. A hint that passes may still be wrong.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.offsets.is_sorted_by(|a, b| a < b)
+            && self.offsets.last().is_some_and(|end| *end <= MAX_OBJECT_BYTES)
+            && self.by_hash.iter().all(|(_, number)| (*number as usize) < self.offsets.len() - 1)
     }
 
     /// The blocks whose keys have this hash.
@@ -110,11 +135,14 @@ impl ValueIndex {
 type Known = Arc<Mutex<BTreeMap<Extent, Arc<ValueIndex>>>>;
 
 /// The value indexes that a process knows. Its writer and its [reader](crate::Reader) follow different
-/// manifests, so each keeps its own, and takes from the other what it lacks.
+/// manifests, so each keeps its own, and takes what it lacks from the other or from the hints.
 #[derive(Clone, Default)]
 pub(crate) struct ValueIndexes {
     own: Known,
     other: Known,
+    pub hints: Arc<Mutex<Hints>>,
+    /// Held while some indexes are read in the background.
+    background: Arc<futures::lock::Mutex<()>>,
     /// A lock for each partition, held while lookups read its indexes.
     turns: Arc<Mutex<BTreeMap<PartitionId, Arc<futures::lock::Mutex<()>>>>>,
 }
@@ -132,7 +160,10 @@ impl ValueIndexes {
         let mut known = look(&self.own);
         if known.iter().any(Option::is_none) {
             for ((segment, own), other) in segments.iter().zip(&mut known).zip(look(&self.other)) {
-                if let (None, Some(other)) = (&own, other) {
+                if own.is_none()
+                    && let Some(other) =
+                        other.or_else(|| self.hints.lock().of_segment(segment.blocks()))
+                {
                     self.own.lock().insert(segment.index(), Arc::clone(own.insert(other)));
                 }
             }
@@ -161,6 +192,32 @@ impl ValueIndexes {
     pub(crate) fn keep_only(&self, manifest: &Manifest) {
         let kept = BTreeSet::from_iter(manifest.segments().map(Segment::index));
         self.own.lock().retain(|index, _| kept.contains(index));
+    }
+}
+
+impl Writer {
+    /// Reads the indexes that it lacks of its partitions' large values. Every error is transient.
+    pub async fn learn_value_indexes(&self) -> Result<(), Error> {
+        let manifest = self.state.lock().manifest.clone();
+        let stacks = manifest.stacks().filter(|(id, _)| id.kind == kind::FIELD);
+        self.learn(&Vec::from_iter(stacks.flat_map(|(_, stack)| stack).copied())).await
+    }
+
+    /// Reads those that it lacks of these segments, within its part of [`BACKGROUND_READS`].
+    pub(crate) async fn learn(&self, segments: &[Segment]) -> Result<(), Error> {
+        let indexes = &self.snapshots.value_indexes;
+        let unread = segments.iter().zip(indexes.known(segments)).filter(|it| it.1.is_none());
+        let mut unread = Vec::from_iter(unread.map(|(segment, _)| *segment));
+        unread.sort_by_key(|segment| segment.object);
+        let objects = Vec::from_iter(unread.chunk_by(|a, b| a.object == b.object));
+        for objects in objects.chunks(self.background_reads) {
+            let _turn = indexes.background.lock().await;
+            let mut some = objects.concat();
+            // Clean-up may have deleted what was merged meanwhile.
+            some.retain(|it| self.state.lock().manifest.objects.contains_key(&it.object));
+            self.snapshots.for_indexes().value_indexes(self.secret, &some).await?;
+        }
+        Ok(())
     }
 }
 

@@ -6,8 +6,8 @@
 //! names. The [value indexes](crate::value_index) then find it with one ranged read, and its hash
 //! is checked. Since only the right value has that hash, a search can pass over damaged segments.
 //!
-//! For the same reason it can begin with the indexes that are known, and even with an old manifest. An inherited
-//! stack has hundreds of others, which are read newest first, and only until the value is found.
+//! For the same reason it can begin with the indexes that are known, and even with [hints](crate::hints) alone.
+//! An inherited stack may have hundreds of others, which are read newest first, and only until the value is found.
 //!
 //! A request costs as much as reading tens of kilobytes. So a short value can be fetched with its
 //! neighbours, which lets a new owner get many short values in few requests.
@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochwright_engine::{Absent, Found, kind};
+use epochwright_engine::{Absent, Found, PartitionId, Secret, kind};
 
 use crate::fetch::Extent;
 use crate::segment::{Blocks, Segment};
@@ -33,7 +33,7 @@ impl Writer {
         with_neighbours: bool,
     ) -> Result<Vec<Found>, Error> {
         loop {
-            let stack = self.stack_of(wanted).expect("the manifest has the partition");
+            let stack = self.values_of(wanted.partition).expect("the manifest has the partition");
             if let Some(found) = self.seek_while_learning(&stack, wanted, with_neighbours).await? {
                 return Ok(found);
             }
@@ -43,68 +43,17 @@ impl Writer {
                 if !self.names_all(&stack) {
                     continue;
                 }
-                // An object may have been put back.
-                found = self.seek(&stack, wanted, false, |it| it.damage.is_some()).await;
+                // An object may have been put back, or a hint was wrong.
+                found = self.seek(&stack, wanted, false, ValueIndex::is_doubtful).await;
             }
             return found;
         }
     }
 
-    /// Takes one request at most, and works whatever the manifest's age.
-    pub(crate) async fn guess_value(
-        &self,
-        wanted: &Absent,
-        with_neighbours: bool,
-    ) -> Result<Option<Vec<Found>>, Error> {
-        let known = self.snapshots.value_indexes.known(&self.stack_of(wanted).unwrap_or_default());
-        match self.newest_block(&known, wanted, with_neighbours) {
-            Some(extent) => self.try_block(extent, wanted).await,
-            None => Ok(None),
-        }
-    }
-
-    fn stack_of(&self, wanted: &Absent) -> Option<Vec<Segment>> {
+    /// The segments of a partition's large values, if it stores that partition.
+    pub(crate) fn values_of(&self, partition: PartitionId) -> Option<Vec<Segment>> {
         let manifest = &self.state.lock().manifest;
-        Some(
-            manifest
-                .partitions
-                .get(&wanted.partition)?
-                .get(&kind::FIELD)
-                .cloned()
-                .unwrap_or_default(),
-        )
-    }
-
-    fn newest_block(
-        &self,
-        known: &[Option<Arc<ValueIndex>>],
-        wanted: &Absent,
-        with_neighbours: bool,
-    ) -> Option<Extent> {
-        let (hash, window) = (key_hash(&self.secret, &wanted.key), self.window(with_neighbours));
-        known.iter().flatten().rev().find_map(|it| Some(it.around(it.find(hash).next()?, window)))
-    }
-
-    fn window(&self, with_neighbours: bool) -> u64 {
-        if with_neighbours { self.snapshots.tuning.neighbourhood_bytes() } else { 1 }
-    }
-
-    /// The block may be out of date or deleted, so this neither repairs nor reports damage.
-    async fn try_block(
-        &self,
-        extent: Extent,
-        wanted: &Absent,
-    ) -> Result<Option<Vec<Found>>, Error> {
-        let Snapshots { store, spawner, .. } = self.snapshots.for_values();
-        let (name, part) = (extent.object.to_string(), Part::Range(extent.offset..extent.end()));
-        match store.get_confirmed(&name, part).await {
-            Ok(bytes) if bytes.len() as u64 == extent.bytes => {
-                let wanted = wanted.clone();
-                Ok(spawner.run(move || decode(extent, &bytes, &wanted)).await.unwrap_or(None))
-            }
-            Err(error) if error.is_outage() => Err(error),
-            _ => Ok(None),
-        }
+        Some(manifest.partitions.get(&partition)?.get(&kind::FIELD).cloned().unwrap_or_default())
     }
 
     /// Returns `None` once all of the stack's indexes are known. Only one lookup reads a partition's
@@ -127,9 +76,9 @@ impl Writer {
             if next.is_empty() {
                 break;
             }
-            let block = self.newest_block(&known, wanted, with_neighbours);
+            let block = self.snapshots.newest_block(&self.secret, &known, wanted, with_neighbours);
             if let Some(block) = block.filter(|it| tried.replace(*it) != Some(*it))
-                && let Some(found) = self.try_block(block, wanted).await?
+                && let Some(found) = self.snapshots.try_block(block, wanted).await?
             {
                 return Ok(Some(found));
             }
@@ -148,7 +97,8 @@ impl Writer {
         with_neighbours: bool,
         doubted: fn(&ValueIndex) -> bool,
     ) -> Result<Vec<Found>, Error> {
-        let (hash, window) = (key_hash(&self.secret, &wanted.key), self.window(with_neighbours));
+        let (hash, window) =
+            (key_hash(&self.secret, &wanted.key), self.snapshots.window(with_neighbours));
         let mut damage = None;
         for value_index in self.value_indexes_of(wanted, stack, doubted).await?.iter().rev() {
             for block in Vec::from_iter(value_index.find(hash)) {
@@ -197,6 +147,55 @@ impl Writer {
         }
         let _turn = self.snapshots.value_indexes.turn(wanted.partition).await;
         self.snapshots.for_indexes().read_value_indexes(self.secret, stack, doubted).await
+    }
+}
+
+impl Snapshots {
+    /// Looks in the newest of these indexes that has the key. That takes one request at most, whatever their age.
+    pub(crate) async fn guess_value(
+        &self,
+        secret: &Secret,
+        known: &[Option<Arc<ValueIndex>>],
+        wanted: &Absent,
+        with_neighbours: bool,
+    ) -> Result<Option<Vec<Found>>, Error> {
+        match self.newest_block(secret, known, wanted, with_neighbours) {
+            Some(extent) => self.try_block(extent, wanted).await,
+            None => Ok(None),
+        }
+    }
+
+    fn newest_block(
+        &self,
+        secret: &Secret,
+        known: &[Option<Arc<ValueIndex>>],
+        wanted: &Absent,
+        with_neighbours: bool,
+    ) -> Option<Extent> {
+        let (hash, window) = (key_hash(secret, &wanted.key), self.window(with_neighbours));
+        known.iter().flatten().rev().find_map(|it| Some(it.around(it.find(hash).next()?, window)))
+    }
+
+    fn window(&self, with_neighbours: bool) -> u64 {
+        if with_neighbours { self.tuning.neighbourhood_bytes() } else { 1 }
+    }
+
+    /// The block may be out of date or deleted, so this neither repairs nor reports damage.
+    async fn try_block(
+        &self,
+        extent: Extent,
+        wanted: &Absent,
+    ) -> Result<Option<Vec<Found>>, Error> {
+        let Snapshots { store, spawner, .. } = self.for_values();
+        let (name, part) = (extent.object.to_string(), Part::Range(extent.offset..extent.end()));
+        match store.get_confirmed(&name, part).await {
+            Ok(bytes) if bytes.len() as u64 == extent.bytes => {
+                let wanted = wanted.clone();
+                Ok(spawner.run(move || decode(extent, &bytes, &wanted)).await.unwrap_or(None))
+            }
+            Err(error) if error.is_outage() => Err(error),
+            _ => Ok(None),
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use crate::name::{ObjectName, Origin, Salt};
 use crate::policy::Policy;
 use crate::reply_lookup::Cache;
 use crate::segment::{Segment, SegmentWriter};
+use crate::value_index::BACKGROUND_READS;
 use crate::{Error, Sceptical, Snapshots};
 
 /// Writes checkpoints and plans compactions. When the view ends, drop it and everything that came
@@ -25,6 +26,8 @@ pub struct Writer {
     worker: WorkerIndex,
     salt: Salt,
     pub(crate) secret: Secret,
+    /// Its part of [`BACKGROUND_READS`].
+    pub(crate) background_reads: usize,
     pub(crate) state: Arc<Mutex<State>>,
     pub(crate) cache: Arc<Mutex<Cache>>,
 }
@@ -100,6 +103,8 @@ impl Snapshots {
             worker,
             salt,
             secret: view.secret,
+            background_reads: (BACKGROUND_READS / usize::from(view.placement.workers))
+                .clamp(1, self.tuning.parallel_requests),
             state,
             cache: Arc::default(),
         }

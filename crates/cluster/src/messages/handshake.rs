@@ -42,6 +42,9 @@ pub enum Handshake {
     /// [`CopyRequest`](crate::CopyRequest). The peer answers with a frame for each partition that it gives, and
     /// with empty ones while it has none ready. It then closes the connection.
     Copies(u64),
+    /// From a worker to the keeper with this incarnation, for the indexes of large values. One frame follows
+    /// each way, with a length of eight bytes: the snapshots' `HintRequest`, and their `HintAnswer`.
+    Hints(u64),
 }
 
 impl Handshake {
@@ -56,6 +59,7 @@ impl Handshake {
             | Self::Reads(_, wanted)
             | Self::RequestIds(_, wanted)
             | Self::Copies(wanted)
+            | Self::Hints(wanted)
             | Self::Feed(wanted) => *wanted == incarnation,
             Self::Gateway(_) | Self::ReplyRelay(..) | Self::Probe | Self::WorkerStats => true,
         }

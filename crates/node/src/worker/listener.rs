@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::gateways::Gateways;
+use super::hints::HintSource;
 use super::inbox::{Inbox, InboxMessage};
 use super::peers::Connector;
 use super::request_ids::IdLister;
@@ -33,6 +34,7 @@ pub(super) struct Handlers {
     pub(super) feed: watch::Receiver<Feed>,
     pub(super) id_lister: Arc<IdLister>,
     pub(super) copy_turns: Arc<Mutex<Instant>>,
+    pub(super) hints: HintSource,
 }
 
 pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
@@ -71,6 +73,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         feed,
         id_lister,
         copy_turns,
+        hints,
     } = handlers;
     // Otherwise a gateway that has been cut off would seem to be connected for minutes.
     SockRef::from(&socket).set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
@@ -93,6 +96,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         Handshake::Previews(_) => inbox.send(InboxMessage::Previews(socket.into_polled()?)).await,
         Handshake::Feed(_) => drop(tokio::spawn(feeds::serve(socket, feed))),
         Handshake::Copies(_) => drop(tokio::spawn(copies::serve(socket, inbox, copy_turns))),
+        Handshake::Hints(_) => drop(tokio::spawn(hints.serve(socket))),
         Handshake::Reads(gateway, _) => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;
         }

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Absent, Changes, Placement};
-use epochwright_snapshot::{Error, InlineSpawner, Listed, ObjectStore, Part, Reader, Snapshots};
+use epochwright_snapshot::{
+    Error, HintAnswer, HintRequest, InlineSpawner, Listed, ObjectStore, Part, Reader, Snapshots,
+    Writer,
+};
 use futures::executor::block_on;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -124,6 +127,102 @@ fn later_checkpoints_cost_an_heir_nothing_until_a_value_has_moved() {
     reader.follow(newest(&cluster), &[]);
     requests(&cluster, &reader, [9]);
     assert_eq!(requests(&cluster, &reader, 10..30), 20);
+}
+
+/// A process that has asked `keeper` for hints, as its messages arrive after `damage`.
+fn standby(cluster: &Cluster, keeper: &Writer, damage: impl Fn(&mut [u8])) -> Snapshots {
+    let snapshots = Snapshots::new(cluster.store.clone(), Arc::new(InlineSpawner), NO_PARITY);
+    let mut answer = ask(&snapshots, keeper);
+    damage(&mut answer);
+    HintAnswer::decode(&answer).into_iter().for_each(|it| snapshots.take_hints(it));
+    snapshots
+}
+
+fn ask(snapshots: &Snapshots, keeper: &Writer) -> Vec<u8> {
+    keeper.hints(&HintRequest::decode(&snapshots.hint_request(&[0]).encode()).unwrap()).encode()
+}
+
+/// The writer with which this process would keep the partition in the next view.
+fn next_keeper(cluster: &Cluster, snapshots: &Snapshots) -> Writer {
+    let view = epochwright_cluster::View { number: 2, ..cluster.view.clone() };
+    block_on(snapshots.resume(&view, 0, Some(&newest(cluster)))).unwrap()
+}
+
+#[test]
+fn with_hints_each_value_costs_an_heir_one_request_and_only_new_indexes_are_sent() {
+    let mut cluster = loaded();
+    let heir = standby(&cluster, &cluster.writers[0], |_| ());
+    let reader = heir.reader_from(newest(&cluster), vec![0]);
+    assert_eq!(requests(&cluster, &reader, 0..SEGMENTS), u64::from(SEGMENTS));
+
+    add_segment(&mut cluster, SEGMENTS);
+    reader.follow(newest(&cluster), &[]);
+    let answer = ask(&heir, &cluster.writers[0]);
+    assert!(answer.len() < 10 * SEGMENTS as usize, "{} bytes", answer.len());
+    heir.take_hints(HintAnswer::decode(&answer).unwrap());
+    assert_eq!(requests(&cluster, &reader, [0, SEGMENTS]), 2);
+
+    heir.forget_hints(0);
+    assert!(requests(&cluster, &reader, [0]) > u64::from(SEGMENTS));
+}
+
+#[test]
+fn after_a_restart_only_the_keeper_reads_indexes_and_its_successor_reads_none() {
+    let cluster = loaded();
+    let restarted = Snapshots::new(cluster.store.clone(), Arc::new(InlineSpawner), NO_PARITY);
+    let keeper = next_keeper(&cluster, &restarted);
+    let is_partial = || HintAnswer::decode(&ask(&restarted, &keeper)).unwrap().is_partial();
+    let cost_of_learning = |writer: &Writer| {
+        let before = cluster.store.traffic.lock().gets;
+        block_on(writer.learn_value_indexes()).unwrap();
+        cluster.store.traffic.lock().gets - before
+    };
+    assert!(is_partial());
+    assert_eq!(cost_of_learning(&keeper), u64::from(SEGMENTS));
+    assert!(!is_partial());
+
+    let successor = next_keeper(&cluster, &standby(&cluster, &keeper, |_| ()));
+    assert_eq!(cost_of_learning(&successor), 0);
+    assert_eq!(requests(&cluster, &successor.reader(), [0, 100]), 2);
+}
+
+#[test]
+fn old_hints_cost_only_time() {
+    let mut cluster = loaded();
+    let heir = standby(&cluster, &cluster.writers[0], |_| ());
+    cluster.write(0, key("f", 7), Some(value(8)));
+    cluster.checkpoint();
+    let (reader, rewritten) = (heir.reader_from(newest(&cluster), vec![0]), absent(7, &value(8)));
+    assert!(rewritten.matches(&block_on(reader.fetch_value(&rewritten, false)).unwrap()[0]));
+
+    cluster.compact();
+    (0..2).for_each(|_| cluster.checkpoint());
+    cluster.clean();
+    reader.follow(newest(&cluster), &[]);
+    requests(&cluster, &reader, 10..30);
+}
+
+#[test]
+fn hints_with_any_wrong_byte_cost_only_time() {
+    let mut cluster = Cluster::new(NO_PARITY, Placement::even(1, 1));
+    cluster.write(0, key("f", 0), Some(value(9)));
+    add_segment(&mut cluster, 1);
+    cluster.write(0, key("f", 0), Some(value(0)));
+    add_segment(&mut cluster, 2);
+    let keeper = &cluster.writers[0];
+    for at in 0..ask(&cluster.snapshots, keeper).len() {
+        for bit in [1, 0x10, 0x80] {
+            let heir = standby(&cluster, keeper, |answer| answer[at] ^= bit);
+            let owner = heir.reader_from(newest(&cluster), vec![0]);
+            for reader in [owner, next_keeper(&cluster, &heir).reader()] {
+                for (entity, with_neighbours) in [(0, false), (1, true), (2, true)] {
+                    let wanted = wanted(entity);
+                    let found = block_on(reader.fetch_value(&wanted, with_neighbours)).unwrap();
+                    assert!(found.iter().any(|it| wanted.matches(it)));
+                }
+            }
+        }
+    }
 }
 
 /// It works on so many requests at a time, in order. An upload takes eight turns.

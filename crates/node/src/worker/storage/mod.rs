@@ -37,6 +37,7 @@ use self::room::Room;
 use self::saver::{Save, Saver};
 use self::slow_check::with_progress;
 use self::slow_name::SlowNames;
+use super::hints::HintSource;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 use super::view_check::ViewCheck;
@@ -80,6 +81,7 @@ pub(super) struct Storage {
     /// Tells the clean-up task which checkpoints to keep.
     clean: Option<watch::Sender<(Checkpoint, Vec<Checkpoint>)>>,
     audit: Option<Task>,
+    hints: HintSource,
 }
 
 impl Storage {
@@ -101,6 +103,7 @@ impl Storage {
         let retry = Retry(settings.retry_pause);
         let (saver, lookups, fetches, loads, clean) = Default::default();
         Self {
+            hints: HintSource::new(inbox.runtime().clone()),
             application,
             snapshots,
             inbox,
@@ -127,6 +130,14 @@ impl Storage {
     pub(super) fn loading_onto(mut self, disk: Option<Arc<Disk>>) -> Self {
         self.snapshots.snapshots = self.snapshots.snapshots.loading_onto(disk);
         self
+    }
+
+    pub(super) fn giving_hints(self, hints: HintSource) -> Self {
+        Self { hints, ..self }
+    }
+
+    pub(super) fn snapshots(&self) -> Snapshots {
+        self.snapshots.snapshots.clone()
     }
 
     /// Claims the store, unless a member before this one does so in time. For the same reason as in
@@ -182,7 +193,7 @@ impl Storage {
         let (retry, compaction_rate, size) = (self.retry, self.compaction_rate, self.store_bytes);
         let slow_names =
             SlowNames { store: Arc::clone(&self.store), me, health: self.health.clone() };
-        let room = self.room.clone();
+        let (room, hints) = (self.room.clone(), self.hints.clone());
         let saver = self.inbox.spawn(|inbox| async move {
             let pacer = Pacer::new(me, view.placement.workers, compaction_rate);
             let saver = Saver { view, pacer, room, retry, metrics, inbox, slow_names, view_check };
@@ -194,7 +205,9 @@ impl Storage {
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
                 let writer = saver.slow_names.watch(0, retry.until_available(resume)).await?;
                 let (usual, essential) = (writer.reader(), writer.sceptical().reader());
+                let _offer = hints.offer(writer.clone());
                 tokio::try_join!(
+                    saver.learn_value_indexes(&writer).map(Ok),
                     saver.run(&writer, queued),
                     saver.scrub(&writer).map(Ok),
                     OptionFuture::from(size.map(|_| room::watch(&saver.room, &writer))).map(Ok),

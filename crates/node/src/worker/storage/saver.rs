@@ -86,6 +86,15 @@ impl Saver {
         }
     }
 
+    /// Reads them before any call needs them, for its own sake and for its partitions' standbys.
+    pub(super) async fn learn_value_indexes(&self, writer: &Writer) {
+        let began = Instant::now();
+        drop(self.retry.until_available(|| writer.learn_value_indexes()).await);
+        if began.elapsed() > Duration::from_secs(1) {
+            tracing::info!(took = ?began.elapsed(), "read the indexes of its large values");
+        }
+    }
+
     pub(super) async fn run(
         &self,
         writer: &Writer,
