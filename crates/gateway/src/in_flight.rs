@@ -397,6 +397,9 @@ impl InFlight {
         if reply.answer == Answer::Ready {
             self.metrics.resent("asked", 1);
             self.woken.entry(number).or_default().insert(index as u64);
+            if let Some(flows) = pending.submission.calls.flows_of(index) {
+                self.rates.count(flows, 0, &reply.answer, now);
+            }
             return false;
         }
         if reply.answer == Answer::SendAgain {

@@ -146,6 +146,10 @@ impl Calls {
         Some(function)
     }
 
+    pub(crate) fn flows_of(&self, index: usize) -> Option<Flows> {
+        Some(self.entries.get(index)?.flows)
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }

@@ -24,9 +24,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, Guard};
-use epochwright_cluster::overload::{Flow, Flows, Priority, Tuning};
+use epochwright_cluster::overload::{Flow, Flows, LARGE_CALL_BYTES, Priority, Tuning};
 use epochwright_engine::{Answer, FunctionId};
 
+use crate::in_flight::large_part;
 use crate::mix::Mix;
 use crate::refusals::{Refusals, Refused};
 use crate::waiting_room::{Place, SAMPLE, WaitingRoom};
@@ -287,8 +288,9 @@ struct Rate {
     /// The number of calls that ran, and the seconds in which they ran. Both decay over time.
     calls: f64,
     seconds: f64,
-    /// The same for the calls that were shed for want of something else than the cluster's time, such as a large value.
-    failed: f64,
+    /// The same for the calls that needed something else than the workers' time, which most calls do not: they waited
+    /// for the store, were shed for want of something, or moved a large value.
+    apart: f64,
     /// The mean size of the calls that ran.
     bytes: f64,
     updated: Instant,
@@ -309,13 +311,16 @@ impl Rates {
         {
             if matches!(
                 answer,
-                Answer::Shed
+                Answer::Ready
+                    | Answer::Shed
                     | Answer::TopicBlocked
                     | Answer::TimeStandsStill
                     | Answer::IndexBuilding
             ) {
-                return rate.failed += 1.0;
+                return rate.apart += 1.0;
             }
+            let is_large = bytes + large_part(*answer).map_or(0, <[u8]>::len) > LARGE_CALL_BYTES;
+            rate.apart += f64::from(is_large);
             (rate.has_replies, rate.calls) = (true, rate.calls + 1.0);
             rate.bytes += (bytes as f64 - rate.bytes) / rate.calls.max(1.0);
         }
@@ -381,14 +386,14 @@ impl Rates {
         self.fronts.review(throttle, now);
     }
 
-    /// Those of the function that may pass the smallest part of its calls. One whose calls mostly fail has none:
-    /// its rate says nothing about the cluster's, and refusing others would not raise it.
+    /// Those of the function that may pass the smallest part of its calls. One that is bound by the store or the
+    /// network has none: its rate says nothing about the workers', and refusing others would not raise it.
     fn followers(&self) -> Vec<(Flow, f64)> {
         let part = |(flow, rate): (&Flow, &Rate)| {
             Some((rate.limit / self.mix.grown_rate(*flow)?, *flow, rate.calls / rate.seconds))
         };
         let parts =
-            self.flows.iter().filter(|(_, rate)| rate.failed <= rate.calls).filter_map(part);
+            self.flows.iter().filter(|(_, rate)| 2.0 * rate.apart < rate.calls).filter_map(part);
         let parts = parts.filter(|it| it.0.is_finite());
         let leader = parts.min_by(|a, b| a.0.total_cmp(&b.0));
         leader.map_or_else(Vec::new, |(_, flow, served)| self.mix.followers(flow, served))
@@ -403,7 +408,7 @@ impl Rate {
             limit: f64::INFINITY,
             opens: None,
             calls: 0.0,
-            failed: 0.0,
+            apart: 0.0,
             seconds,
             bytes: 0.0,
             updated: now,
@@ -420,7 +425,7 @@ impl Rate {
         let min_rate = MIN_RATE / (self.bytes / 1024.0).max(1.0);
         self.limit = self.calls / self.seconds * surplus + min_rate;
         let kept = (rate_window.as_secs_f64() / self.seconds).min(1.0);
-        self.failed *= kept;
+        self.apart *= kept;
         (self.calls, self.seconds, self.has_replies) =
             (self.calls * kept, self.seconds * kept, false);
     }
@@ -455,8 +460,8 @@ mod tests {
         assert_eq!(passed.iter().sum::<usize>(), 250_000);
     }
 
-    /// Whether purchases are throttled once they have grown with reads, which are throttled and get this answer.
-    fn are_purchases_throttled(answer: Answer) -> bool {
+    /// Whether purchases are throttled once they have grown with other calls of this size, which are throttled and get these answers.
+    fn are_purchases_throttled(bytes: usize, answers: &[Answer]) -> bool {
         let (reads, purchases) =
             (Flows::of("wallet", "a", "profile"), Flows::of("seat", "a", "buy"));
         let start = Instant::now();
@@ -469,7 +474,7 @@ mod tests {
             }
             if is_peak {
                 rates.count(reads, 100, &Answer::Overloaded(reads.function), now);
-                rates.count(reads, 100, &answer, now);
+                answers.iter().for_each(|answer| rates.count(reads, bytes, answer, now));
             }
             rates.adjust(&throttle, now);
         }
@@ -477,9 +482,15 @@ mod tests {
     }
 
     #[test]
-    fn a_function_whose_calls_fail_for_want_of_the_store_holds_back_no_other() {
-        assert!(are_purchases_throttled(Answer::NotFound));
-        assert!(!are_purchases_throttled(Answer::Shed));
+    fn a_function_that_needs_the_store_or_moves_large_values_holds_back_no_other() {
+        let position = epochwright_engine::Position { epoch: 1, rank: 0 };
+        let [small, large] =
+            [&b"0"[..], &[b'0'; 33_000]].map(|result| Answer::Committed { position, result });
+        assert!(are_purchases_throttled(100, &[small]));
+        assert!(!are_purchases_throttled(100, &[Answer::Shed]));
+        assert!(!are_purchases_throttled(100, &[Answer::Ready, small]));
+        assert!(!are_purchases_throttled(100, &[large]));
+        assert!(!are_purchases_throttled(33_000, &[small]));
     }
 
     #[test]

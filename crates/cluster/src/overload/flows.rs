@@ -34,7 +34,7 @@ const SAMPLES: usize = 1024;
 /// Fewer samples say too little about an entity's part of the calls.
 const MIN_SAMPLES: f64 = 256.0;
 /// An upper bound on what naming one more part of a record adds to a cut, with a wide margin.
-const PART_BYTES: usize = 64;
+pub(super) const PART_BYTES: usize = 64;
 
 /// The two flows that a call may belong to.
 #[derive(Clone, Copy, Debug, Default)]

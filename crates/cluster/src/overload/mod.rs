@@ -10,7 +10,8 @@
 //! Large values count as work too, because every step waits for the network that carries them.
 //!
 //! **Fair queueing.** If not all calls fit, [flows](flows) get equal parts of the epoch's time
-//! (Demers et al., 1989). A small flow therefore never waits behind a large one.
+//! (Demers et al., 1989). A small flow therefore never waits behind a large one. Nor do small calls wait for the
+//! bytes that an epoch may take, since a flow of large calls leaves them up to half.
 //!
 //! **Priorities** are weights. A critical flow gets the part of many normal ones, and its queue counts
 //! as that much shorter. A background flow is the reverse. Beside other calls it also gets no more than
@@ -56,6 +57,9 @@ const SAVED_EPOCHS: u32 = 3;
 /// A flow's late calls are shed only if its rate is at least this part of the highest one, and its
 /// queue this part of the longest.
 const HEAVY_SHARE: f64 = 0.25;
+
+/// A call of more than this costs the network as much as a hundred small ones.
+pub const LARGE_CALL_BYTES: usize = 8 << 10;
 
 /// A queue is long if it has this much work, or its oldest call has waited for this time. A shorter one is
 /// served in order: its late calls are few and will hardly be shed, but would wait for as long as it grows.
@@ -166,7 +170,7 @@ impl Scheduler {
             let gives_way = now < self.shedding_until || now < self.growing_until && is_long;
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
             let quotas = [quota, limit, sizer.usual_quota() * part, background_quota];
-            self.share_out(queue, late, quotas, sizer, now);
+            self.share_out(queue, late, quotas, max_bytes, sizer, now);
             self.choose(queue, late, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
@@ -189,6 +193,7 @@ impl Scheduler {
         queue: &[&mut Waiting],
         late: usize,
         [quota, limit, usual, background]: [f64; 4],
+        max_bytes: usize,
         sizer: &EpochSizer,
         now: Duration,
     ) {
@@ -222,10 +227,16 @@ impl Scheduler {
             Priority::Normal if flow == longest => limit,
             Priority::Normal | Priority::Critical => f64::MAX,
         };
+        let bulkiest = bulkiest(queue, max_bytes);
         let mut left = quota;
         for round in 0..2 {
             let mut wants = Vec::from_iter(flows.iter_mut().map(|(flow, it)| {
-                (it[round].min(most(*flow)) - it[2], priority_of(*flow).weight(), &mut it[2])
+                let fitting = bulkiest.filter(|it| it.0 == *flow).map_or(1.0, |it| it.1) * it[1];
+                (
+                    it[round].min(most(*flow)).min(fitting) - it[2],
+                    priority_of(*flow).weight(),
+                    &mut it[2],
+                )
             }));
             wants.sort_by(|a, b| (b.0 / b.1).total_cmp(&(a.0 / a.1)));
             let mut weights: f64 = wants.iter().map(|it| it.1).sum();
@@ -315,6 +326,22 @@ impl Scheduler {
         let backlogs = self.backlogs.iter().map(|(flow, backlog)| (*flow, *backlog));
         backlogs.max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or((NO_FLOW, 0.0))
     }
+}
+
+/// The flow whose large calls would keep others out of an epoch's `max_bytes`, and the part of its calls that it may
+/// run. It leaves the others up to half.
+fn bulkiest(queue: &[&mut Waiting], max_bytes: usize) -> Option<(Flow, f64)> {
+    let (mut large, mut all) = (BTreeMap::<Flow, usize>::new(), 0);
+    for group in queue.iter().flat_map(|record| &record.groups) {
+        let each = group.calls.front().map_or(0, |bytes| bytes.len().max(flows::PART_BYTES));
+        all += each * group.calls.len();
+        if each > LARGE_CALL_BYTES {
+            *large.entry(group.flow).or_default() += each * group.calls.len();
+        }
+    }
+    let (flow, bytes) = large.into_iter().max_by_key(|(_, bytes)| *bytes)?;
+    let room = max_bytes - (all - bytes).min(max_bytes / 2);
+    (bytes < all && bytes > room).then(|| (flow, room as f64 / bytes as f64))
 }
 
 #[test]

@@ -11,8 +11,11 @@ const MAX_WORK: Duration = Duration::from_millis(40);
 /// Between those, it is so many times that wait, if nothing conflicts.
 const WORK_PER_WAIT: f64 = 16.0;
 /// The seconds of work that a byte of a large value counts as. A purchase runs for about as long
-/// for each of its bytes. It is also the most of an epoch's wait that one byte can explain.
+/// for each of its bytes.
 const BYTE_COST: f64 = 40e-9;
+/// Each machine's network is taken to carry at least this many bytes a second. That bounds how much of an epoch's
+/// wait they can explain. The rest has another cause, such as busy hosts, against which smaller epochs do not help.
+const MIN_BANDWIDTH: f64 = 100e6;
 /// The calls that a worker expects of each second of that time, until it has seen any.
 const FIRST_RATE: f64 = 20_000.0;
 /// So many calls may be in progress, except in a flood. Time budgets hold them if they are slow.
@@ -39,6 +42,8 @@ const MIN_BACKGROUND_WORK: Duration = Duration::from_millis(2);
 pub struct EpochSizer {
     pub(super) tuning: Tuning,
     pub(super) shards: f64,
+    /// Those that run the epochs.
+    pub machines: u16,
     pub(super) backlogged_shards: f64,
     /// Calls finished for each second of work: in the last epoch that had any, and as expected.
     last_rate: f64,
@@ -85,6 +90,7 @@ impl EpochSizer {
         Self {
             tuning,
             shards: shards.into(),
+            machines: 1,
             last_rate: FIRST_RATE,
             rate: FIRST_RATE,
             unit: MIN_COST,
@@ -120,8 +126,9 @@ impl EpochSizer {
         // Large values make workers wait for the network. That time grows with the epoch, so it is work.
         let (hold, costs) = (self.tuning.hold, usage.costs.values());
         let wait = (usage.took.saturating_sub(usage.work) + gap).as_secs_f64();
+        let bytes: f64 = costs.map(|it| it.bytes as f64).sum();
         let transfer =
-            (wait - self.wait).clamp(0.0, costs.map(|it| it.bytes as f64 * BYTE_COST).sum());
+            (wait - self.wait).clamp(0.0, bytes / (MIN_BANDWIDTH * f64::from(self.machines)));
         let work = usage.work.min(usage.took).as_secs_f64() + transfer;
         let (mut spent, mut usual_cost, mut ran, mut longest_run) = (0.0, 0.0, 0.0, Duration::ZERO);
         for (function, cost) in &usage.costs {

@@ -35,6 +35,9 @@ pub(super) struct Cluster {
     /// The bytes in each call of that function, and the bytes that the network carries.
     pub(super) first_bytes: usize,
     pub(super) bandwidth: f64,
+    pub(super) machines: u16,
+    /// How much longer an epoch that begins at this time waits, as it does on busy hosts.
+    pub(super) noise: fn(usize) -> usize,
     /// If set, clients send each refused call again after this long.
     pub(super) retry_after: Option<usize>,
     /// They say so when they do.
@@ -62,6 +65,8 @@ impl Cluster {
             first_cost: None,
             first_bytes: 0,
             bandwidth: f64::INFINITY,
+            machines: 1,
+            noise: |_| 0,
             retry_after: None,
             marks_retries: false,
             shares_gateway: false,
@@ -102,7 +107,8 @@ pub(super) fn millis(time: usize) -> Duration {
 impl State {
     pub(super) fn new(cluster: Cluster) -> Self {
         let (appending, log_ends, readers, replies, epoch, taken, usage, cut) = Default::default();
-        let size = EpochSizer::new(Tuning::DEFAULT, SHARDS);
+        let mut size = EpochSizer::new(Tuning::DEFAULT, SHARDS);
+        size.machines = cluster.machines;
         Self { cluster, appending, log_ends, size, readers, replies, epoch, taken, usage, cut }
     }
 
@@ -187,7 +193,8 @@ impl State {
             )
         });
         usage.work = costs[0].1.time + costs[1].1.time + SHED_WORK * refused as u32;
-        let wait = empty_epoch + (costs[1].1.bytes as f64 / self.cluster.bandwidth) as usize;
+        let transfer = (costs[1].1.bytes as f64 / self.cluster.bandwidth) as usize;
+        let wait = empty_epoch + transfer + (self.cluster.noise)(time);
         self.epoch = time..time + wait + usage.work.as_millis() as usize;
         usage.add_epoch(millis(wait) + usage.work, [0; 2], &costs, &functions());
         self.usage = [std::mem::take(&mut self.usage[1]), usage];

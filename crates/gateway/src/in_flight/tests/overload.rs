@@ -323,6 +323,31 @@ fn calls_with_large_values_are_refused_instead_of_others_when_the_network_is_ful
     }
 }
 
+/// The whole sale's rates on four machines, whose peak uses a tenth of the network. `noise` delays its epochs.
+/// Returns how many large calls were refused, and how many small ones.
+fn refused_in_sale(noise: fn(usize) -> usize) -> (usize, usize) {
+    let (first_cost, first_bytes, bandwidth) = (Some(10.0), 33_000, 800_000.0);
+    let cluster = Cluster { first_cost, first_bytes, bandwidth, noise, ..Cluster::new(1200) };
+    let cluster = Cluster { shares_gateway: true, machines: 4, ..cluster };
+    let load = |time: usize| if time < 4000 { [time % 2, 55] } else { [2 + time % 2, 250] };
+    let run = Run::through([any_key; 2], cluster, 10_000, 0..0, load);
+    let large = run.total(0..10_000, |it| it.refused_at[0]);
+    (large, run.retries(0..10_000) - large)
+}
+
+#[test]
+fn busy_hosts_are_not_taken_for_a_full_network_because_a_few_calls_are_large() {
+    let noise = |time| if time % 2000 < 1000 { time % 7 } else { 40 + time * 7919 % 61 };
+    assert_eq!(refused_in_sale(noise), (0, 0));
+}
+
+#[test]
+fn large_calls_that_would_fill_all_of_an_epochs_bytes_are_refused_alone() {
+    let noise = |time| if time < 4000 { time % 7 } else { 80 + time * 7919 % 41 };
+    let (large, small) = refused_in_sale(noise);
+    assert!(large > 0 && small == 0, "{large} large calls and {small} small ones");
+}
+
 #[test]
 fn large_calls_wait_at_the_gateway_for_replies_and_small_calls_pass_them() {
     let (mut now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());

@@ -112,6 +112,7 @@ impl Running {
         if !is_handover {
             carryover.meter.restart(cx);
         }
+        carryover.size.machines = membership.view.machines();
         cx.engine.forget_writes();
         membership.input_reader.begin_new_epochs(cx, &membership.view, membership.me);
         let has_isolated_retries = cx.history.log().decisions().has_isolated_retries();
