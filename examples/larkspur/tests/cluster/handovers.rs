@@ -172,6 +172,42 @@ fn old_ids_and_large_values_come_from_a_store_that_is_slower_than_a_view_lasts()
 }
 
 #[test]
+fn after_a_restart_heirs_find_cold_values_without_reading_an_index() {
+    let mut site = Site::start();
+    let (client, rounds) = (Client::of(&site.cluster, 0), 0..10);
+    let send = |round: usize, function: &str, arguments: fn(usize, usize) -> Value| {
+        let lines = (0..40).map(|n| {
+            let (id, key) = (format!("{function}-{round}-{n}"), format!("w{round}-{n}"));
+            let args = arguments(round, n);
+            let call = json!({"id": id, "entity": "wallet", "key": key, "function": function, "args": args});
+            format!("{call}\n")
+        });
+        let replies = client.batch(&String::from_iter(lines));
+        assert!(replies.iter().all(|it| it["outcome"] == "committed"), "{replies:?}");
+    };
+    for round in rounds.clone() {
+        send(round, "set_profile", |round, n| json!({"profile": profile(round, n)}));
+    }
+    site.deposit_until_saved();
+    site.kill_workers();
+    site.start_workers();
+    site.deposit_until_saved();
+
+    // Nearly every wallet has a segment to itself, whose index is shorter than any value. On a busy machine
+    // the hints may be late, or a worker may be evicted and load again, so it tries other wallets then.
+    let handovers = Handovers::start(&site.cluster, Duration::from_millis(200));
+    let reads_only_values = |round| {
+        site.deposit_until_saved();
+        handovers.await_more(2);
+        site.s3.take_ranges();
+        send(round, "profile", |_, _| json!({}));
+        let ranges = site.s3.take_ranges();
+        ranges.len() >= 20 && ranges.iter().all(|bytes| *bytes > 100)
+    };
+    assert!(rounds.into_iter().any(reads_only_values));
+}
+
+#[test]
 fn heirs_have_the_large_values_that_were_written() {
     let (_dir, cluster) = start(&["--workers", "3"]);
     let (client, mut rounds) = (Client::of(&cluster, 0), 0..);

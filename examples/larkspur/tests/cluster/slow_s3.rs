@@ -28,6 +28,8 @@ struct Bucket {
     delay: Option<Delay>,
     /// It denies every snapshot, and leaves them out of its listings.
     liar: Option<usize>,
+    /// The length of each range that was read, unless it counted from the object's end.
+    ranges: Vec<usize>,
 }
 
 impl SlowS3 {
@@ -56,6 +58,10 @@ impl SlowS3 {
         self.bucket.lock().unwrap().liar = Some(endpoint);
     }
 
+    pub(crate) fn take_ranges(&self) -> Vec<usize> {
+        std::mem::take(&mut self.bucket.lock().unwrap().ranges)
+    }
+
     pub(crate) fn put(&self, name: String, object: Bytes) {
         self.bucket.lock().unwrap().objects.insert(name, object);
     }
@@ -76,7 +82,7 @@ async fn serve(
     let name = uri.path().strip_prefix("/bucket/").unwrap_or_default();
     let delay = bucket.lock().unwrap().delay;
     tokio::time::sleep(delay.map_or(Duration::ZERO, |delay| delay(endpoint, name))).await;
-    let (Bucket { objects, liar, .. }, mut shown) = (&mut *bucket.lock().unwrap(), None);
+    let (Bucket { objects, liar, ranges, .. }, mut shown) = (&mut *bucket.lock().unwrap(), None);
     if *liar == Some(endpoint) && method == Method::GET {
         let others = objects.iter().filter(|(name, _)| !name.contains('.'));
         shown = Some(others.map(|(name, object)| (name.clone(), object.clone())).collect());
@@ -93,7 +99,9 @@ async fn serve(
         }
         _ if name.is_empty() => list(objects).into_response(),
         _ => match objects.get(name) {
-            Some(object) => read(object, headers.get("range").map(|it| it.to_str().unwrap())),
+            Some(object) => {
+                read(object, headers.get("range").map(|it| it.to_str().unwrap()), ranges)
+            }
             None => {
                 (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>").into_response()
             }
@@ -111,12 +119,16 @@ fn list(objects: &BTreeMap<String, Bytes>) -> String {
     format!("<ListBucketResult>{entries}<IsTruncated>false</IsTruncated></ListBucketResult>")
 }
 
-fn read(object: &Bytes, range: Option<&str>) -> Response {
+fn read(object: &Bytes, range: Option<&str>, ranges: &mut Vec<usize>) -> Response {
     let size = object.len();
     let (start, end) = match range.and_then(|it| it.strip_prefix("bytes=")?.split_once('-')) {
         None => return object.clone().into_response(),
         Some(("", count)) => (size.saturating_sub(count.parse().unwrap()), size),
-        Some((first, last)) => (first.parse().unwrap(), size.min(last.parse().unwrap_or(size) + 1)),
+        Some((first, last)) => {
+            let (start, end) = (first.parse().unwrap(), size.min(last.parse().unwrap_or(size) + 1));
+            ranges.push(end.saturating_sub(start));
+            (start, end)
+        }
     };
     let place = [("content-range", format!("bytes {start}-{}/{size}", end - 1))];
     (StatusCode::PARTIAL_CONTENT, place, object.slice(start..end)).into_response()
