@@ -168,6 +168,8 @@ pub(crate) struct BackendTuning {
     pub(crate) parallel_reads: usize,
     /// How long a signed URL is valid. S3 allows clocks to differ by as much in other requests.
     pub(crate) signed_for: Duration,
+    /// S3 closes a connection that has been idle for about 20 s, and a request that is sent just then fails.
+    pub(crate) idle_connection: Duration,
 }
 
 #[cfg(feature = "s3")]
@@ -189,4 +191,5 @@ pub(crate) const BACKEND: BackendTuning = BackendTuning {
     longest_gap: Duration::from_secs(2),
     parallel_reads: 48,
     signed_for: Duration::from_secs(900),
+    idle_connection: Duration::from_secs(15),
 };

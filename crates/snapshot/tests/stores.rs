@@ -262,6 +262,45 @@ async fn a_put_names_the_hash_of_its_body() {
 }
 
 #[tokio::test]
+async fn uploads_have_a_checksum_once_the_bucket_has_asked_for_one() {
+    const SUM: &str = "x-amz-checksum-sha256: ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=";
+    const REFUSAL: &str = "<Error><Code>InvalidRequest</Code><Message>Content-MD5 OR x-amz-checksum- HTTP \
+        header is required for Put Object requests with Object Lock parameters</Message></Error>";
+    let (address, heads, _keys) = serve_bucket(|head| match head.contains(SUM) {
+        true => (200, "etag: 1", String::new()),
+        false => (400, "etag: 1", REFUSAL.into()),
+    });
+    let store = connect(&address);
+    for name in ["a", "b"] {
+        store.put(name, "abc".into()).await.unwrap();
+    }
+    let plain = Vec::from_iter(heads.try_iter().filter(|head| !head.contains(SUM)));
+    assert!(
+        !plain.is_empty() && plain.iter().all(|it| it.starts_with("PUT /sales/a ")),
+        "{plain:?}"
+    );
+}
+
+#[tokio::test]
+async fn an_address_names_the_encryption_and_the_payer() {
+    let (address, heads, _keys) = serve_bucket(|_| (200, "etag: 1", String::new()));
+    let address = address + "&sse_kms_key_id=alias/sales&request_payer=true";
+    assert!(open(&address.parse().unwrap()).is_err(), "the key would be ignored");
+    let address = address + "&server_side_encryption=aws:kms&sse_bucket_key_enabled=true";
+    let store = connect(&address);
+    store.put("a", Bytes::new()).await.unwrap();
+    _ = (store.get("a", Part::Last(1)).await, store.list().await, store.delete("a").await);
+    _ = remove_old_versions(&address.parse().unwrap()).await;
+    for head in heads.try_iter() {
+        assert!(head.contains("x-amz-request-payer"), "{head}");
+        for header in [": aws:kms", "-aws-kms-key-id: alias/sales", "-bucket-key-enabled: true"] {
+            let has_it = head.contains(&format!("x-amz-server-side-encryption{header}"));
+            assert_eq!(has_it, head.starts_with("PUT"), "{head}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn new_keys_in_the_file_are_used() {
     let (address, heads, keys) = serve_bucket(|_| (200, "etag: 1", String::new()));
     let store = connect(&address);

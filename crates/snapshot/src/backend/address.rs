@@ -6,7 +6,17 @@ use std::str::FromStr;
 
 const FORMS: &str = "a store is /an/absolute/folder or \
     s3://bucket[/prefix][?endpoint=http://host:port,...][&credentials=/a/file]; \
-    keys go in that file or in the AWS_* variables";
+    keys go in that file or in the AWS_* variables. A bucket may also need server_side_encryption, \
+    sse_kms_key_id, sse_bucket_key_enabled, request_payer or virtual_hosted_style_request";
+
+/// What a bucket can demand of its clients, by the names that the `object_store` crate has for it.
+const DEMANDS: [&str; 5] = [
+    "server_side_encryption",
+    "sse_kms_key_id",
+    "sse_bucket_key_enabled",
+    "request_payer",
+    "virtual_hosted_style_request",
+];
 
 /// `/an/absolute/folder`, or `s3://bucket[/prefix][?endpoint=URL,URL][&credentials=/a/file]`.
 ///
@@ -28,6 +38,8 @@ pub(super) struct Bucket {
     /// Gateways to one S3 service. If there are none, the endpoint comes from the environment.
     pub endpoints: Vec<String>,
     pub credentials: Option<PathBuf>,
+    /// Some of [`DEMANDS`], with their values.
+    pub demands: Vec<(String, String)>,
 }
 
 impl StoreAddress {
@@ -55,11 +67,14 @@ impl FromStr for StoreAddress {
             return Err(format!("bad bucket name or prefix: {FORMS}"));
         }
 
-        let (mut endpoints, mut credentials) = (Vec::new(), None);
+        let (mut endpoints, mut credentials, mut demands) = (Vec::new(), None, Vec::new());
         for option in query.split('&').filter(|option| !option.is_empty()) {
             match option.split_once('=') {
                 Some(("endpoint", list)) => endpoints.extend(list.split(',').map(str::to_owned)),
                 Some(("credentials", file)) => credentials = Some(file.into()),
+                Some((name, value)) if DEMANDS.contains(&name) => {
+                    demands.push((name.into(), value.into()))
+                }
                 _ => return Err(format!("unknown option: {FORMS}")),
             }
         }
@@ -67,7 +82,7 @@ impl FromStr for StoreAddress {
             return Err("each endpoint must start with http:// or https://".to_owned());
         }
         let (name, prefix) = (name.to_owned(), prefix.trim_matches('/').to_owned());
-        let bucket = Bucket { name, prefix, endpoints, credentials };
+        let bucket = Bucket { name, prefix, endpoints, credentials, demands };
         Ok(Self(Place::Bucket(Box::new(bucket))))
     }
 }
@@ -82,12 +97,12 @@ impl fmt::Display for StoreAddress {
         if !bucket.prefix.is_empty() {
             write!(f, "/{}", bucket.prefix)?;
         }
-        if !bucket.endpoints.is_empty() {
-            write!(f, "?endpoint={}", bucket.endpoints.join(","))?;
-        }
-        if let Some(file) = &bucket.credentials {
-            let separator = if bucket.endpoints.is_empty() { '?' } else { '&' };
-            write!(f, "{separator}credentials={}", file.display())?;
+        let endpoints =
+            (!bucket.endpoints.is_empty()).then(|| ("endpoint", bucket.endpoints.join(",")));
+        let file = bucket.credentials.iter().map(|it| ("credentials", it.display().to_string()));
+        let demands = bucket.demands.iter().map(|(name, value)| (&**name, value.clone()));
+        for (at, (name, value)) in endpoints.into_iter().chain(file).chain(demands).enumerate() {
+            write!(f, "{}{name}={value}", if at == 0 { '?' } else { '&' })?;
         }
         Ok(())
     }
@@ -111,6 +126,7 @@ mod tests {
             "s3://sales/a/b?endpoint=http://h:1,https://h:2",
             "s3://sales?endpoint=http://h:1&credentials=/a/b",
             "s3://sales?credentials=/a/b",
+            "s3://sales?server_side_encryption=aws:kms&sse_kms_key_id=alias/a&request_payer=true",
         ] {
             let address: StoreAddress = text.parse().unwrap();
             assert_eq!(address.to_string(), text);

@@ -16,6 +16,8 @@ mod s3;
 #[cfg(feature = "s3")]
 mod s3_answers;
 #[cfg(feature = "s3")]
+mod s3_checksums;
+#[cfg(feature = "s3")]
 mod s3_keys;
 #[cfg(feature = "s3")]
 mod s3_pace;
