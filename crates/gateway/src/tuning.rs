@@ -88,6 +88,9 @@ pub(crate) struct HttpTuning {
     pub(crate) streams_per_connection: u32,
     /// A connection on which no request begins for this long is closed, to free its slot.
     pub(crate) idle_timeout: Duration,
+    /// A proxy answers 502 if we close a connection just as it uses it, so it must be the one to close. AWS's load
+    /// balancers do so after 60 s, Google's after 600 s and Cloudflare after 900 s.
+    pub(crate) proxy_idle_timeout: Duration,
     /// How long a client may take to send a body. It bounds how long a slow client holds memory.
     pub(crate) body_timeout: Duration,
     /// How long a client may take to read the next part of a response, for the same reason.
@@ -355,6 +358,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         reserved_files: 512,
         streams_per_connection: 1024,
         idle_timeout: Duration::from_secs(60),
+        proxy_idle_timeout: Duration::from_secs(960),
         body_timeout: Duration::from_secs(30),
         part_timeout: Duration::from_secs(30),
         extended_part_timeout: Duration::from_secs(135),

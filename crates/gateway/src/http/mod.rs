@@ -22,9 +22,9 @@ mod watches;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ use futures::stream::FuturesUnordered;
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::service_fn;
-use hyper::{Method, Request, Version};
+use hyper::{HeaderMap, Method, Request, Version};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use nix::sys::resource::{Resource, getrlimit};
@@ -210,6 +210,14 @@ async fn serve_visitor(
     }
 }
 
+/// `headers` are those of a connection's first request.
+fn idle_timeout_after(headers: &HeaderMap) -> Duration {
+    match ["x-forwarded-for", "forwarded", "via"].iter().any(|name| headers.contains_key(*name)) {
+        true => TUNING.http.proxy_idle_timeout,
+        false => TUNING.http.idle_timeout,
+    }
+}
+
 /// Serves one connection. It is closed once a response is overdue, or once no request has begun and no
 /// stream has moved for a long time, which covers headers that never finish.
 ///
@@ -244,7 +252,9 @@ async fn serve_connection(
         }
     });
     let has_failed = Arc::new(AtomicBool::new(false));
+    let idle_timeout = OnceLock::new();
     let service = service_fn(|request: Request<Incoming>| {
+        idle_timeout.get_or_init(|| idle_timeout_after(request.headers()));
         let known = frontend.access().known(request.headers(), peer);
         let token = known.as_ref().map(|(_, caller)| caller.token);
         count_against(token);
@@ -296,7 +306,9 @@ async fn serve_connection(
     let mut builder = Builder::new(streams.executor());
     // A client may shut down its sending side as soon as it has sent its request.
     builder.http1().half_close(true);
-    builder.http2().max_concurrent_streams(TUNING.http.streams_per_connection);
+    // By default, 21 requests that a proxy's clients cancel at once would end those of all its others.
+    let most = TUNING.http.streams_per_connection;
+    builder.http2().max_concurrent_streams(most).max_pending_accept_reset_streams(most as usize);
     let socket = TokioIo::new(visitor.meter(socket, requests.clone()));
     let mut connection = pin!(builder.serve_connection(socket, service));
     let mut running = FuturesUnordered::new();
@@ -308,7 +320,7 @@ async fn serve_connection(
         if goes_on { Poll::Pending } else { Poll::Ready(()) }
     };
     let (mut idle, mut is_leaving) = (Duration::ZERO, false);
-    while idle < TUNING.http.idle_timeout && !is_leaving {
+    while idle < *idle_timeout.get().unwrap_or(&TUNING.http.idle_timeout) && !is_leaving {
         is_leaving = port.is_draining.load(Relaxed);
         let serving = poll_fn(|context| serve(connection.as_mut(), context));
         if timeout(TUNING.http.delivery_check_interval, serving).await.is_ok() {

@@ -15,7 +15,7 @@ use crate::cluster::Echo;
 const CALL: &str = "POST /v1/call/echo/k/say HTTP/1.1\r\n";
 
 /// The gateway has no log, and so no dispatcher, which would use the real clock.
-async fn gateway() -> SocketAddr {
+pub(crate) async fn gateway() -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(serve(listener, Echo::new(), pending(), Default::default(), Default::default()));

@@ -10,6 +10,7 @@ mod events;
 mod faults;
 mod held;
 mod issuer;
+mod proxies;
 mod throttling;
 mod tokens;
 mod unread;
