@@ -33,7 +33,7 @@ class Connection:
     def __init__(
         self,
         gateways: str | Sequence[str],
-        token: str | Callable[[], str] | None,
+        token: str | os.PathLike[str] | Callable[[], str] | None,
         ca: str | os.PathLike[str] | None,
         timeout: float,
         id_lifetime: float | timedelta | None,

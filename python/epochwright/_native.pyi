@@ -257,7 +257,7 @@ class Connection:
     def __init__(
         self,
         gateways: list[str],
-        token: str | Callable[[], str] | None,
+        token: str | PathLike[str] | Callable[[], str] | None,
         ca: str | PathLike[str] | None,
         timeout: timedelta,
         id_lifetime: timedelta | None,

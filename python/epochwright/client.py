@@ -125,6 +125,7 @@ class Client:
     It tries a call for `timeout` seconds, before it raises `OutcomeUnknown`.
     The request IDs that it makes expire after `id_lifetime` seconds, and the cluster then forgets
     them. Without that, the cluster keeps every reply for ever.
+    If `token` is a `Path`, it reads that file, and again whenever a gateway refuses the token.
     For an end user, `token` may be a function that gives a new token of theirs. It runs on the
     client's own thread, at first and whenever a gateway has refused the last one.
     For https it trusts the certificates in the file `ca`, or else the system's.
@@ -135,7 +136,7 @@ class Client:
         self,
         gateways: str | Sequence[str] = _LOCAL_GATEWAY,
         *,
-        token: str | Callable[[], str] | None = None,
+        token: str | PathLike[str] | Callable[[], str] | None = None,
         ca: str | PathLike[str] | None = None,
         timeout: float = 30,
         id_lifetime: float | timedelta | None = None,
@@ -233,7 +234,7 @@ class AsyncClient:
         self,
         gateways: str | Sequence[str] = _LOCAL_GATEWAY,
         *,
-        token: str | Callable[[], str] | None = None,
+        token: str | PathLike[str] | Callable[[], str] | None = None,
         ca: str | PathLike[str] | None = None,
         timeout: float = 30,
         id_lifetime: float | timedelta | None = None,

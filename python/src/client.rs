@@ -91,19 +91,17 @@ impl Connection {
     ) -> PyResult<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (sender, answers) = mpsc::unbounded_channel();
-        let (token, user_token) = match token {
+        let mut options = Options { ca, timeout, id_lifetime, ..Options::default() };
+        match token {
             Some(fetch) if fetch.is_callable() => {
-                (None, Some(token_source(fetch.unbind(), sender.downgrade())))
+                options.user_token = Some(token_source(fetch.unbind(), sender.downgrade()));
             }
-            token => (token.map(|it| it.extract()).transpose()?, None),
-        };
+            Some(file) if file.hasattr("__fspath__")? => options.token_file = Some(file.extract()?),
+            token => options.token = token.map(|it| it.extract()).transpose()?,
+        }
         let client = {
             let _inside = runtime.enter();
-            Client::with_options(
-                gateways,
-                Options { token, user_token, ca, timeout, id_lifetime, ..Options::default() },
-            )
-            .map_err(misuse)?
+            Client::with_options(gateways, options).map_err(misuse)?
         };
         Ok(Self {
             runtime: Some(runtime),

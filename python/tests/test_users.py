@@ -165,8 +165,7 @@ def cluster(issuer: Issuer, tmp_path_factory: pytest.TempPathFactory) -> Iterato
 
 @pytest.fixture
 def staff(cluster: Cluster) -> Iterator[Client]:
-    token = (cluster.folder / "secrets/own.token").read_text()
-    with Client(cluster.gateways, token=token, timeout=120) as client:
+    with Client(cluster.gateways, token=cluster.folder / "secrets/own.token", timeout=120) as client:
         yield client
 
 

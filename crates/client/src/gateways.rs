@@ -13,14 +13,14 @@ use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::http::Http;
-use crate::token::{TokenSource, UserToken, bearer};
+use crate::token::{RenewedToken, TokenSource, bearer};
 use crate::tuning::TUNING;
 use crate::uplink::Uplink;
 use crate::{Error, Liveness, Problem};
 
 pub(crate) struct Gateways {
     http: Http,
-    user_token: Option<UserToken>,
+    token: Option<RenewedToken>,
     all: Vec<Gateway>,
     liveness: Liveness,
     uplink: Uplink,
@@ -38,7 +38,7 @@ impl Gateways {
     pub(crate) fn new(
         urls: impl IntoIterator<Item: AsRef<str>>,
         token: Option<String>,
-        user_token: Option<TokenSource>,
+        source: Option<TokenSource>,
         ca: Option<&Path>,
         background: bool,
     ) -> Result<Self, Error> {
@@ -52,14 +52,11 @@ impl Gateways {
             headers.insert("epochwright-priority", HeaderValue::from_static("background"));
         }
         if let Some(token) = token {
-            if user_token.is_some() {
-                return Err(Error::Usage("give either `token` or `user_token`".into()));
-            }
             headers.insert(AUTHORIZATION, bearer(&token).map_err(Error::Usage)?);
         }
         Ok(Self {
             http: Http::new(headers, ca, all.iter().all(|gateway| gateway.url.scheme() == "http"))?,
-            user_token: user_token.map(UserToken::new),
+            token: source.map(RenewedToken::new),
             turn: AtomicUsize::new(rand::random_range(0..all.len())),
             liveness: Liveness::new(all.len()),
             uplink: Uplink::default(),
@@ -201,7 +198,7 @@ impl Attempt<'_> {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Response, AttemptError> {
-        let Some(token) = &self.gateways.user_token else {
+        let Some(token) = &self.gateways.token else {
             return self.send_once(method, path, body, None).await;
         };
         let unsent = |cause| AttemptError { cause, may_have_arrived: false };

@@ -60,6 +60,9 @@ pub use crate::watch::Watch;
 pub struct Options {
     /// The cluster's bearer token, if it has one.
     pub token: Option<String>,
+    /// In place of `token`, a file that holds it. It is read again whenever a gateway refuses the last one.
+    /// Each token in it must have the same ID prefix.
+    pub token_file: Option<PathBuf>,
     /// In place of `token`, what renews an end user's.
     pub user_token: Option<TokenSource>,
     /// A PEM file with the certificates to trust for `https`, in place of the system's.
@@ -81,6 +84,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             token: None,
+            token_file: None,
             user_token: None,
             ca: None,
             timeout: Duration::from_secs(30),
@@ -115,16 +119,37 @@ impl Client {
     /// Like [`new`](Self::new), with a token, a certificate to trust or other time limits.
     pub fn with_options(
         gateways: impl IntoIterator<Item: AsRef<str>>,
-        Options { token, user_token, ca, timeout, id_lifetime, traceparent, background }: Options,
+        options: Options,
     ) -> Result<Self, Error> {
-        let confined =
-            token.as_deref().and_then(|it| it.trim().strip_prefix("ids~")?.split_once('~'));
+        let Options {
+            token,
+            token_file,
+            user_token,
+            ca,
+            timeout,
+            id_lifetime,
+            traceparent,
+            background,
+        } = options;
+        if [token.is_some(), token_file.is_some(), user_token.is_some()]
+            .iter()
+            .filter(|it| **it)
+            .count()
+            > 1
+        {
+            return Err(Error::Usage(
+                "give only one of `token`, `token_file` and `user_token`".into(),
+            ));
+        }
+        let in_file = token_file.as_deref().map(token::read).transpose().map_err(Error::Usage)?;
+        let first = token.as_deref().or(in_file.as_deref());
+        let confined = first.and_then(|it| it.trim().strip_prefix("ids~")?.split_once('~'));
         let id_prefix = confined.map_or("", |(prefix, _)| prefix).into();
-        let is_user = user_token.is_some() || token.as_deref().is_some_and(token::is_jwt);
+        let is_user = user_token.is_some() || first.is_some_and(token::is_jwt);
         // Half of what a gateway allows, so that this clock may be wrong either way.
         let id_lifetime = id_lifetime.or(is_user.then_some(USER_ID_LIFETIME / 2));
-        let gateways =
-            Arc::new(Gateways::new(gateways, token, user_token, ca.as_deref(), background)?);
+        let source = user_token.or(token_file.map(TokenSource::of_file));
+        let gateways = Arc::new(Gateways::new(gateways, token, source, ca.as_deref(), background)?);
         let (queue, queued) = mpsc::channel(TUNING.queued_calls);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
         let ((watches, commands), last_call) = (mpsc::unbounded_channel(), Arc::default());

@@ -1,6 +1,7 @@
-//! An end user's token, which is renewed when a gateway refuses it.
+//! A token that is renewed when a gateway refuses it: an end user's, or one in a file.
 
 use std::fmt::Display;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -20,15 +21,29 @@ impl TokenSource {
     ) -> Self {
         Self(Arc::new(move || fetch().map_err(|error| error.to_string()).boxed()))
     }
+
+    pub(crate) fn of_file(file: PathBuf) -> Self {
+        Self::new(move || std::future::ready(read(&file)))
+    }
 }
 
-pub(crate) struct UserToken {
+/// An empty file is being written, and holds no token yet.
+pub(crate) fn read(file: &Path) -> Result<String, String> {
+    let failed = |reason: String| format!("cannot read a token from {}: {reason}", file.display());
+    let text = std::fs::read_to_string(file).map_err(|error| failed(error.to_string()))?;
+    match text.trim_start_matches('\u{feff}').trim() {
+        "" => Err(failed("it is empty".into())),
+        token => Ok(token.into()),
+    }
+}
+
+pub(crate) struct RenewedToken {
     source: TokenSource,
     /// Locked while it is renewed, so that requests which were refused together ask only once.
     header: Mutex<Option<HeaderValue>>,
 }
 
-impl UserToken {
+impl RenewedToken {
     pub(crate) fn new(source: TokenSource) -> Self {
         Self { source, header: Mutex::default() }
     }

@@ -349,3 +349,37 @@ async fn a_refused_token_is_renewed_once_and_its_calls_keep_their_expiring_ids()
     let signed_out = call(&client(vec![Ok("old"); 2]), 0).await;
     assert!(matches!(signed_out, Err(Error::Rejected(problem)) if problem.code == "unauthorized"));
 }
+
+#[tokio::test]
+async fn a_token_file_is_read_again_when_its_token_is_refused() {
+    let valid = Arc::new(Mutex::new("Bearer ids~shop-~first"));
+    let wanted = valid.clone();
+    let handle = async move |headers: HeaderMap, body: String| {
+        let line: Value = serde_json::from_str(&body).unwrap();
+        assert!(line["id"].as_str().unwrap().starts_with("shop-"), "{line}");
+        match headers["authorization"] == *wanted.lock() {
+            true => (StatusCode::OK, echo(&line)),
+            false => (StatusCode::UNAUTHORIZED, refuse(&Value::Null, "rejected", "unauthorized")),
+        }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/v1/batch", post(handle))).into_future(),
+    );
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let options = Options { token_file: Some(file.path().into()), ..Options::default() };
+    assert!(matches!(Client::with_options([&url], options.clone()), Err(Error::Usage(_))));
+    std::fs::write(&file, "ids~shop-~first\n").unwrap();
+    let client = Client::with_options([&url], options).unwrap();
+    assert_eq!(call(&client, 1).await, Ok(1));
+
+    *valid.lock() = "Bearer ids~shop-~second";
+    assert!(matches!(call(&client, 2).await, Err(Error::Rejected(_))));
+    std::fs::write(&file, "").unwrap();
+    let renewal = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        std::fs::write(&file, "ids~shop-~second\n").unwrap();
+    };
+    assert_eq!(tokio::join!(call(&client, 3), renewal).0, Ok(3));
+}

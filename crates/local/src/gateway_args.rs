@@ -27,8 +27,12 @@ pub struct GatewayArgs {
 
 impl GatewayArgs {
     pub fn token(&self) -> anyhow::Result<Option<String>> {
-        let own = self.dir.as_deref().map(own_token_file).filter(|file| file.exists());
-        epochwright_link::client_token(self.token_file.as_ref().or(own.as_ref()).map(|it| &**it))
+        epochwright_link::client_token(self.token_file().as_deref())
+    }
+
+    fn token_file(&self) -> Option<PathBuf> {
+        let own = || self.dir.as_deref().map(own_token_file).filter(|file| file.exists());
+        self.token_file.clone().or_else(own)
     }
 
     /// Whether `--dir` names a folder in which no cluster runs now.
@@ -47,7 +51,10 @@ impl GatewayArgs {
             None => (self.gateways.clone(), None),
             Some(dir) => Manifest::running(dir).map(|manifest| (manifest.gateways, manifest.ca))?,
         };
-        let (token, ca) = (self.token()?, self.ca.clone().or(ca));
-        Ok(Client::with_options(gateways, Options { token, ca, ..options })?)
+        // A pipe can be read only once.
+        let (token_file, ca) =
+            (self.token_file().filter(|it| it.is_file()), self.ca.clone().or(ca));
+        let token = self.token()?.filter(|_| token_file.is_none());
+        Ok(Client::with_options(gateways, Options { token, token_file, ca, ..options })?)
     }
 }
