@@ -27,10 +27,10 @@ fn at_rest(test: impl AsyncFn(&Rc<World>) + Copy + 'static) {
         scenario::settle(&world).await;
         world.act_as_client(0, world.scheduler.now() + Duration::from_secs(1)).await;
         while !workers(&world).all(|it| it.condition.get().is_at_rest) {
-            assert!(world.scheduler.now().as_secs() < 260, "it does not rest");
+            assert!(world.scheduler.now().as_secs() < 170, "it does not rest");
             world.sleep_random(500..1000).await;
         }
-        world.sleep_random(2000..30_000).await;
+        world.sleep_random(2000..120_000).await;
         test(&world).await;
         world.network.borrow_mut().troubles.clear();
         let _watchdog = scenario::start_watchdog(&world, scenario::REJOIN_TIMEOUT);
@@ -67,6 +67,8 @@ async fn evicts_within(world: &World, seconds: u64) -> bool {
 #[test]
 fn a_cluster_at_rest_seldom_probes_the_store_or_takes_a_checkpoint() {
     at_rest(async |world| {
+        // Checkpoints rest later than probes.
+        world.scheduler.sleep(Duration::from_secs(90)).await;
         workers(world).for_each(|it| it.store_probes.set(0));
         let mut checkpoints = BTreeSet::new();
         for _ in 0..300 {

@@ -47,8 +47,8 @@ pub struct Detection {
     pub(crate) max_probation: Duration,
     /// After this long without trouble, a backoff starts again from its base.
     pub(crate) calm: Duration,
-    /// A cluster *rests* once it has had no input, write or view for this long. By then the idle checkpoints
-    /// have let the trims pass its last change. See `journal/idle-bill.md`.
+    /// A cluster *rests* once it has had no input, write or view for this long.
+    /// See `journal/idle-bill.md`.
     pub(crate) rest: Duration,
     /// The longest time between a worker's probes of the store while it rests. Requests cost money.
     pub(crate) resting_probe_gap: Duration,
@@ -94,7 +94,7 @@ pub(super) const DETECTION: Detection = Detection {
     overdue: STANDSTILL.saturating_mul(2),
     max_probation: ms(32_000),
     calm: BLOCKING.saturating_mul(2),
-    rest: ms(120_000),
+    rest: ms(30_000),
     resting_probe_gap: ms(60_000),
     memory: ms(300_000),
     lag_margin: ms(20),

@@ -49,9 +49,9 @@ pub(super) struct Context {
 }
 
 impl Context {
-    /// Whether the cluster has been idle for so long that it should spare the store.
-    pub(super) fn is_at_rest(&self) -> bool {
-        self.now.elapsed >= self.worked_at + crate::TUNING.detection.rest
+    /// For how long the cluster has had no work. After a while it spares the store.
+    pub(super) fn idle_time(&self) -> Duration {
+        self.now.elapsed.saturating_sub(self.worked_at)
     }
 
     pub(super) fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {

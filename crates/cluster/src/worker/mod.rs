@@ -264,7 +264,8 @@ impl Worker {
             sent: membership.and_then(Membership::sent),
             read: caught_up.then(|| self.context.history.next_offset()),
             checkpoint,
-            is_at_rest: activity == Activity::Running && self.context.is_at_rest(),
+            is_at_rest: activity == Activity::Running
+                && self.context.idle_time() >= crate::TUNING.detection.rest,
             is_input_stopped: match &self.phase {
                 Phase::Running(it) => it.admission.is_stopped,
                 phase => !matches!(phase, Phase::StandingBy),

@@ -30,6 +30,8 @@ const CATCH_UP_DIVISOR: u32 = 4;
 const CHECKPOINT_DIVISOR: u32 = 8;
 /// A checkpoint is also due after this many epochs, since every worker holds their cuts. A cluster at rest waits for that.
 const CHECKPOINT_EPOCHS: u32 = 500;
+/// Checkpoints rest after this long without work. By then they have let the trims pass the last change.
+const REST: Duration = Duration::from_secs(120);
 /// At rest, the gap is at most this many times that of an idle cluster.
 const REST_FACTOR: u32 = 10;
 /// Changes wait for a checkpoint at most this fraction of the view's age.
@@ -65,8 +67,8 @@ pub(crate) struct CheckpointSchedule {
     time_since: Duration,
     /// The time taken by the epochs that ran while the last announced checkpoint was in flight.
     backlog: Duration,
-    /// Nothing has changed for long, so the trims have passed the last change.
-    pub(crate) is_at_rest: bool,
+    /// For how long the cluster has had no input, write or view.
+    pub(crate) idle_time: Duration,
     /// An upgrade, or a drain, is waiting for a recent checkpoint.
     pub(crate) is_wanted_for_change: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
@@ -127,7 +129,7 @@ impl CheckpointSchedule {
         } else if self.changed {
             let age = self.last_taken.unwrap_or_default() - self.first_taken.unwrap_or_default();
             (age / VIEW_AGE_DIVISOR).min(settings.max_checkpoint_gap).max(settings.checkpoint_gap)
-        } else if self.is_at_rest {
+        } else if self.idle_time >= REST {
             REST_FACTOR * settings.idle_checkpoint_gap
         } else {
             settings.idle_checkpoint_gap

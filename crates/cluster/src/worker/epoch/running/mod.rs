@@ -260,7 +260,7 @@ impl Running {
             self.schedule.ask();
         }
         let planned = parts.planned_view.as_ref().map(|it| (it.is_upgrade, it.ready_for(now)));
-        self.schedule.is_at_rest = cx.is_at_rest();
+        self.schedule.idle_time = cx.idle_time();
         self.schedule.is_wanted_by_lease = cx.history.leases.want_checkpoints();
         self.schedule.is_wanted_by_standbys = matches!(planned, Some((_, None)));
         self.schedule.is_wanted_for_change = matches!(planned, Some((true, Some(_))))
