@@ -67,6 +67,30 @@ Someone else read these fixes, and tried them on real processes at e1c15aa3, onc
 Streams keep a gateway for 5 s or more with its port closed, so a lone gateway that is restarted in place is away for that long. Ending them at once would be better.
 A store whose address changes, and a container's memory, were only read.
 
+## Tokens' files
+
+A tool read `--token-file` once. So after a named token was replaced, a running `events` ended with `unauthorized`. It now goes on: the client reads the file again after a 401, by the path that renews an end user's token.
+A watcher of the file would switch to a new token before the gateways have it. A pipe is still read once.
+
+Certificates, the store's keys, a web identity and an issuer's keys were already read again. The call token and the admin token are not, on the nodes' side: they never expire, and named tokens are there to be replaced.
+Kafka's file is not either. librdkafka takes a certificate only when a client is made, so `feed` and `forward` would have to make theirs anew. That was not built.
+
+## The defaults of hyper, h2 and object_store
+
+We read them, and compared them with other projects' public reports. All tests use mocks. No real load balancer or cloud bucket was tried.
+
+| default | what happens outside | |
+|---|---|---|
+| We closed an idle connection after 60 s. | AWS's balancer also waits for 60 s, and Google's for a fixed 600 s. A request that meets our close gets 502. | A connection whose first request has a proxy's header gets 16 minutes. Giving that to all would keep the places of phones that have gone. |
+| h2 allows 20 cancelled streams that have not been accepted. | A proxy's connection carries many clients. With 21 cancellations in one read, a real gateway sent GOAWAY. | 1,024, as for open streams. With 500 it now answers the next request. |
+| Headers of 16 KB in HTTP/2 | Proxies pass about 60 KB. | Kept. That one request is refused, and a test shows that the connection stays. With 64 KB, a connection's unaccepted streams could take four times the memory. |
+| GOAWAY at a stop | | Kept. The independent check above covers it. |
+| The store's client keeps an idle connection for 90 s. | S3 is reported to close one after about 20 s, and resting workers probe once a minute. | 15 s. No test covers it. |
+| An upload has no checksum header. | A bucket with Object Lock, as for backups, refuses it. | It is sent from the first such refusal on. Sending it always might break a service that works today. |
+| Encryption and the payer come from `AWS_*` variables. | Those were ignored beside a `credentials` file, and cannot differ between a store and its backups. | Options of the address. A KMS key without a kind of encryption was dropped silently, and is now refused. |
+| A virtual host's endpoint is taken as it is. | Some services allow no other form. Without the bucket in the endpoint, no request named it. | We put it in front. The test checks only the URL. |
+| Writes are unconditional. | A bucket's policy can demand `If-None-Match`. | Not supported, since repairs and tests of the store write a name again. The refusal is logged. |
+
 ## An idle cluster's bill
 
 [Resting](idle-bill.md) has since changed this.

@@ -11,9 +11,9 @@
 | Delete the probes, with the other experiments that tell a bad worker from a bad store | Not built. Admissions, failovers and the choice of owners all read the probes, and [a handover leaves a keeper its partitions](quick-handovers.md#what-stands-in-the-way). It would still leave the checkpoints' $90. |
 | Probe seldom at all times | Not built. A busy worker that has lost the store would be found a minute later. |
 | A checkpoint without changes stores nothing | Not built. It changes the stored format. |
-| **The cluster rests after two minutes without input, writes or views** | Chosen. A busy cluster is unchanged, and so is one with a call every minute. |
+| **The cluster rests after 30 s without input, writes or views** | Chosen. A busy cluster is unchanged. |
 
-At rest, a checkpoint waits for the usual limit of 500 epochs, which is 200 s. Each worker probes every 45 to 60 s.
+At rest, each worker probes every 45 to 60 s. After two minutes, a checkpoint also waits for the usual limit of 500 epochs, which is 200 s.
 A worker that misses a probe has the coordinators wake all others, so that it can be compared with them. A late epoch or checkpoint wakes them too. One that still rests is no witness that the store is well.
 
 ## What it gains
@@ -36,6 +36,7 @@ Five resting workers on real processes also lost the store. When all did, for 10
 ## What went wrong
 
 - **The rest first began after one minute.** A change can wait 30 s for its checkpoint, and its trim 30 s for the next. A transcript of trims showed that the third checkpoint was gone.
+- **Probes then waited for two minutes too,** although only checkpoints need that. So from 40 to 100 s after a call, 32 workers still made 70 requests a second. They now make 7 in that time.
 - **A worker that had rested first counted as one that had just failed.** A lone loss of the store then looked shared, and was no longer evicted within 5 s of a call.
 
 ## What it costs, and what remains

@@ -59,16 +59,17 @@ A client's watches are the lines of one request, which is sent again when they c
 | 250,000 watchers on 8 cores | 500,000 messages a second, 500 ms old at p99 | all 1,000,000, at 122 to 130 ms, on 2.4 cores, over 10,000 connections |
 | the workers, from 2,000 watchers to 250,000 | no rise | 4.3 cores, and 3.7 to 3.9 |
 | reads of one map of 2,000 entities | 50,000 a second | 49,000 when 50,000 are offered, counting the time of the last answers, on 0.2 cores of the gateway |
-| the sale's p99 beside 250,000 watchers | 10% higher | **missed:** 12 to 68% higher at another gateway, and 52 to 123% at the same |
+| the sale's p99 beside 250,000 watchers | 10% higher | at another gateway 15% higher, 3% lower and the same. **Missed at the same gateway:** 21 to 34% higher |
 
 The first build met the other targets, except for memory, so we did not profile it. Sharing and finishing begun reads were measured only together.
 
-**We have not found what slows the sale.** What the runs show:
+**What slows the sale.** Our first runs showed 12 to 68% at another gateway, and 52 to 123% at the same. Their cores waited for their host for 18 to 35 s in a run, and the crowd's phase came first, on a new cluster.
+We repeated them at ec35a6d5, with no change to how values are sent, on a machine whose cores waited for 0.6 to 0.8 s in a run of a minute. The table has that row, from three runs.
 
-- With 2,000 watchers its p50 does not move, and its p99 rises by 1.4 to 2.8 ms, or 9 to 21%. That is the price of 8,000 runs a second and of the outputs' reader, and it is about the whole target.
-- With 250,000 the workers do the same runs, yet use less CPU time, and the p50 rises by 0.5 to 2.8 ms. So their epochs are longer for a reason that is not their work. The crowd and its gateway then use 4 more cores of the same virtual machine, whose cores waited for their host for 18 to 35 s in a run. The sale's sender is in the crowd's process.
-  That phase also came first, on a new cluster, which was our mistake in the order of the phases. A run on separate machines would tell.
-- At the same gateway, a call's request and its reply can each wait behind a turn of 16 writes and an epoch's values. Fewer streams in a turn, or threads of their own for the connections that only watch, are the next things to try.
+- At another gateway, the median p99 is 13.7 ms beside 250,000 watchers, and 13.7 in the six phases without any, which range from 11.9 to 24.1. Five cores that only spin, in the crowd's place, gave 13.7 to 14.2.
+  So the earlier miss probably came from the host. Phases of 6 s cannot show a rise of less than about 10%.
+- At the same gateway, the p50 rises by 1.1 to 1.3 ms and the p99 by 2.5 to 4.5. The workers do about the same work as at another, so the time is lost in the gateway, whose threads then use 2.9 cores instead of 0.5.
+  By our reading, a call's request and its reply can each wait behind a turn of 16 writes and an epoch's values. We did not profile that. Fewer streams in a turn, or threads of their own for the connections that only watch, are the next things to try.
 - Beside the large read the p50 rises by 4 ms, since its runs follow each other with no rest, on the thread of one worker that every step waits for.
 
 ## How it is checked

@@ -165,7 +165,8 @@ def cluster(issuer: Issuer, tmp_path_factory: pytest.TempPathFactory) -> Iterato
 
 @pytest.fixture
 def staff(cluster: Cluster) -> Iterator[Client]:
-    with Client(cluster.gateways, token=cluster.folder / "secrets/own.token", timeout=120) as client:
+    file = cluster.folder / "secrets/own.token"
+    with Client(cluster.gateways, token=file, timeout=120) as client:
         yield client
 
 
