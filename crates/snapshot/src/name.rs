@@ -118,14 +118,17 @@ pub(crate) fn without_put_number(listed: &str) -> &str {
     listed.split_once('#').map_or(listed, |(name, _)| name)
 }
 
-/// If these sorted names end in a view before `since`, and show a checkpoint of it, returns a name just behind that view's.
-pub(crate) fn end_of_older_view(page: &[Listed], since: ViewNumber) -> Option<String> {
-    let last = &page.last()?.name;
-    let view = ObjectName::of_listed(last).filter(|it| it.view < since)?.view;
-    let mut names = page.iter().filter_map(|it| ObjectName::of_listed(&it.name));
-    let has_checkpoint =
-        names.any(|it| it.view == view && matches!(it.origin, Origin::Checkpoint { .. }));
-    last.split_once("-w").filter(|_| has_checkpoint).map(|(start, _)| format!("{start}-x"))
+/// If these sorted names end in a view before `since`, and have passed an earlier worker's checkpoints in it, returns a name
+/// just behind that view's. Every worker has a part of each announced checkpoint, so the names include the view's newest.
+pub(crate) fn end_of_older_view(listed: &[Listed], since: ViewNumber) -> Option<String> {
+    let text = &listed.last()?.name;
+    let last = ObjectName::of_listed(text).filter(|it| it.view < since)?;
+    let (start, _) = text.split_once("-w")?;
+    let in_view = listed.iter().rev().take_while(|it| it.name.starts_with(start));
+    let mut names = in_view.filter_map(|it| ObjectName::of_listed(&it.name));
+    names
+        .any(|it| it.worker != last.worker && matches!(it.origin, Origin::Checkpoint { .. }))
+        .then(|| format!("{start}-x"))
 }
 
 const MIRROR: &str = "mirror-";

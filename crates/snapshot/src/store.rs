@@ -26,10 +26,15 @@ pub trait ObjectStore: Send + Sync + 'static {
         self.get(name, part).await
     }
 
+    /// Whether a request for this name gets any answer. A denial is one, and needs no second opinion.
+    async fn answers(&self, name: &str) -> bool {
+        !self.get(name, Part::Last(1)).await.is_err_and(|error| error.believed().is_transient())
+    }
+
     /// Every object, in any order.
     async fn list(&self) -> Result<Vec<Listed>, Error>;
 
-    /// The same, but of each view before this one it may leave out all except one object of a checkpoint.
+    /// The same, but of each view before this one it may leave out all except one worker's checkpoints.
     async fn list_since(&self, _: ViewNumber) -> Result<Vec<Listed>, Error> {
         self.list().await
     }

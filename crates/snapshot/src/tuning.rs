@@ -136,7 +136,7 @@ pub(crate) struct BackendTuning {
     /// The lowest healthy transfer rate in bytes per second, so that large requests are not hedged
     /// only for their size.
     pub(crate) slowest_rate: f64,
-    /// A request of up to this size is copied just for being late.
+    /// A request of up to this size is copied once just for being late.
     pub(crate) small_bytes: u64,
     /// A larger one is copied once its gateway's answer to a ping is this far behind another's.
     pub(crate) silence: Duration,

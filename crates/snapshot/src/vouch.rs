@@ -17,7 +17,7 @@ impl Snapshots {
     /// epoch's cut by then.
     ///
     /// A log that has the view `logged` has all cuts of the earlier ones. So the answer may leave those views out, but
-    /// for one checkpoint of each, which shows if they are of another history.
+    /// for one worker's checkpoints in each. Those show if they are of another history.
     pub async fn newest_epoch(&self, ours: Secret, logged: ViewNumber) -> Result<Epoch, Error> {
         self.check_claim(ours).await?;
         let listed = self.store.list_since(logged).await?;

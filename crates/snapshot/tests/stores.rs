@@ -241,6 +241,8 @@ async fn a_listing_since_a_view_goes_on_behind_an_older_one() {
             false => {
                 "<IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken>\
                  <Contents><Key>v000001-w000-e000000000001.checkpoint</Key><Size>1</Size>\
+                 <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>\
+                 <Contents><Key>v000001-w001-e000000000001.checkpoint</Key><Size>1</Size>\
                  <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
             }
             true => "<IsTruncated>false</IsTruncated>",
@@ -248,7 +250,7 @@ async fn a_listing_since_a_view_goes_on_behind_an_older_one() {
         assert!(!head.contains("continuation-token"), "{head}");
         (200, "etag: 1", format!("<ListBucketResult>{fields}</ListBucketResult>"))
     });
-    assert_eq!(connect(&address).list_since(2).await.unwrap().len(), 1);
+    assert_eq!(connect(&address).list_since(2).await.unwrap().len(), 2);
     let last = heads.try_iter().last().unwrap();
     assert!(last.contains("start-after=v000001-x"), "{last}");
 }

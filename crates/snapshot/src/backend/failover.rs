@@ -13,8 +13,10 @@
 //! request once for each gateway, and would stay busy. A gateway that has not answered since it was
 //! avoided gets no such allowance, because one in a lost zone stays silent for long.
 //!
-//! Part of a store can be slow through every gateway. A request that is given up and sent again then
-//! never ends. So a client with *patience* sends it again, but also goes on waiting for the first answer.
+//! Part of a store can be slow through every gateway. Each copy then joins the very queue that is long, and stays there
+//! when it is cancelled. So lateness earns one copy, and there are more only while the gateways leave pings unanswered.
+//! A request that is given up and sent again would never end in such a store. So a client with *patience* sends it
+//! again, but also goes on waiting for the first answer.
 //!
 //! A burst of large requests overloads the store before any answer shows that. So lateness is no reason to
 //! copy a large request. Its gateway must also be silent to a tiny request that another one answers. Or
@@ -140,11 +142,19 @@ impl Gateway {
 
     /// Returns whether the store has answered through it.
     async fn ping(&self) -> bool {
-        !self.store.get(PING, Part::Last(1)).await.is_err_and(|error| error.is_transient())
+        self.store.answers(PING).await
     }
 
     async fn takes_sample(&self) -> bool {
         self.store.put(SAMPLE, vec![0; BACKEND.sample_bytes as usize].into()).await.is_ok()
+    }
+
+    /// Ends once it has failed to answer a ping in time.
+    async fn misses_a_ping(&self) {
+        let limit = || if self.is_trusted() { BACKEND.silence } else { BACKEND.hedge_delay };
+        while timeout(limit(), self.ping()).await == Ok(true) {
+            sleep(BACKEND.silence).await;
+        }
     }
 
     /// Ends once it has left a ping unanswered, while one of the `others` has answered a later one.
@@ -245,7 +255,8 @@ impl Failover {
             advances.push(advance.clone());
             let round = Transfer { unseen: std::mem::take(&mut unseen), ..transfer };
             let number = advances.len() - 1;
-            rounds.push(self.ask_in_turn(round, advance, &request).map(move |it| (number, it)));
+            let asking = self.ask_in_turn(round, usize::from(number == 0), advance, &request);
+            rounds.push(asking.map(move |it| (number, it)));
             next_look = next_look.max(Instant::now()) + transfer.timeout();
             loop {
                 let is_alone = rounds.len() == 1;
@@ -309,10 +320,12 @@ impl Failover {
         !has(name) && (has(claim::OBJECT) || !self.is_claimed.load(Ordering::Relaxed))
     }
 
-    /// Asks each gateway at most once. Returns nothing if it runs out of time.
+    /// Asks each gateway at most once, and makes so many `copies` of a small request just because it is late. Returns
+    /// nothing if it runs out of time.
     async fn ask_in_turn<'a, T>(
         &'a self,
         transfer: Transfer<'a>,
+        copies: usize,
         advance: Advance,
         request: &impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Option<Result<T, Error>> {
@@ -373,6 +386,22 @@ impl Failover {
                             () = silent => break Err(late),
                             () = outrun => break Err(late),
                             () = reach(|| last_step() + limit) => break Err(late),
+                        }
+                    }
+                    Err(late) if attempts.len() > copies && !all_asked && missing.is_none() => {
+                        let runs_out = async {
+                            reach(|| last_step() + self.patience.max(transfer.timeout())).await;
+                            let unseen = reach(|| last_step() + transfer.unseen);
+                            select(pin!(unseen), pin!(self.stops_answering())).await;
+                        };
+                        tokio::select! {
+                            biased;
+                            answer = attempts.next() => break Ok(answer),
+                            () = gateway_order[asked - 1].misses_a_ping() => break Err(late),
+                            () = runs_out => {
+                                gateway_order[..asked].iter().for_each(|it| it.avoid());
+                                return None;
+                            }
                         }
                     }
                     Err(late) if all_asked && last_step().elapsed() < transfer.unseen => {
@@ -464,6 +493,13 @@ impl ObjectStore for Failover {
         }
     }
 
+    async fn answers(&self, name: &str) -> bool {
+        let asking = self.hedged_request(0, |it| {
+            it.store.answers(name).map(|it| it.then_some(()).ok_or(Error::unavailable(""))).boxed()
+        });
+        asking.await.is_ok()
+    }
+
     async fn list(&self) -> Result<Vec<Listed>, Error> {
         self.list_since(0).await
     }
@@ -481,8 +517,8 @@ impl ObjectStore for Failover {
             let (page, next) = if start.is_some() { insist(ask).await? } else { ask().await? };
             // Some services list in no order, or begin again when they are given a name.
             can_skip &= after.iter().chain(page.iter().map(|it| &it.name)).is_sorted();
-            after = end_of_older_view(&page, view).filter(|_| can_skip);
             listed.extend(page);
+            after = end_of_older_view(&listed, view).filter(|_| can_skip);
             if next.is_none() {
                 return Ok(listed);
             }
@@ -571,7 +607,7 @@ mod tests {
             crate::Snapshots::new(store, Arc::new(crate::InlineSpawner), Default::default())
         };
         snapshots(store.clone()).claim(secret).await.unwrap();
-        let old = (0..200).map(|it| format!("v000001-w{:03}-e{it:012}.checkpoint", it / 10));
+        let old = (0..200).map(|it| format!("v000001-w{:03}-e{it:012}.checkpoint", it / 2));
         let old = old.flat_map(|name| [crate::name::mirror_of(&name), name]);
         for name in old.chain(more.iter().map(|it| it.to_string())) {
             store.put(&name, Bytes::new()).await.unwrap();
@@ -593,10 +629,11 @@ mod tests {
             "v1000000-w000-e000000000900.checkpoint",
             // Another history, such as that of a restored cluster.
             "v000030-w001-e000000000900.checkpoint",
+            "v000001-w000-e000000000900.checkpoint",
         ] {
             let names = [logged, "v000030-w000-j00000000-0000.merged", later];
             let (epoch, pages) = inspect(&names, true).await;
-            assert!(epoch == 900 && pages <= 10, "{later}: epoch {epoch} after {pages} pages");
+            assert!(epoch == 900 && pages <= 13, "{later}: epoch {epoch} after {pages} pages");
             let (epoch, pages) = inspect(&names, false).await;
             assert!(epoch == 900 && pages > 400, "{later}: epoch {epoch} after {pages} pages");
         }
@@ -950,6 +987,34 @@ mod tests {
             request.await.unwrap();
         }
         assert_eq!(asked.into_inner(), 3 + 9);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_name_that_is_slow_through_every_gateway_gets_few_copies() {
+        for (seconds, most) in [(5, 2), (25, 4), (55, 7)] {
+            let store = failover(&[SOUND; 12]).with_patience(Duration::from_secs(60));
+            let (worked, copies, took) =
+                transfer(&store, Transfer::upload(0), &[(0, seconds)]).await;
+            assert!(worked && took == seconds && copies <= most, "{copies} copies in {took} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_request_gets_past_several_frozen_gateways_in_a_row() {
+        let store = failover(&[FROZEN, FROZEN, FROZEN, FROZEN, SOUND, SOUND]);
+        let start = Instant::now();
+        store.put("a", Bytes::new()).await.unwrap();
+        assert_eq!(start.elapsed(), 4 * BACKEND.hedge_delay + 3 * BACKEND.silence);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_probe_takes_the_first_gateways_denial_as_an_answer() {
+        let delay = BACKEND.hedge_delay / 2;
+        let (store, start) = (failover(&[Some(delay); 12]), Instant::now());
+        assert!(store.answers("a").await);
+        assert_eq!(start.elapsed(), delay);
+        assert!(failover(&[DEAD, FROZEN, SOUND]).answers("a").await);
+        assert!(!failover(&[DEAD, FROZEN]).answers("a").await);
     }
 
     /// The rest of the store stalls too, until it has noticed the loss.

@@ -34,8 +34,7 @@ impl Storage {
             let (store, next) = (Arc::clone(&store), Arc::clone(&next));
             let asking = runtime.spawn(async move {
                 let turn = next.fetch_add(1, Relaxed);
-                let answer = store.get(PROBED[turn % PROBED.len()], Part::Last(1)).await;
-                let is_answered = !answer.is_err_and(|error| error.believed().is_transient());
+                let is_answered = store.answers(PROBED[turn % PROBED.len()]).await;
                 if is_answered {
                     _ = next.compare_exchange(turn + 1, turn, Relaxed, Relaxed);
                 }

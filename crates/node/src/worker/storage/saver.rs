@@ -196,7 +196,8 @@ impl Saver {
             if waited > limit {
                 self.inbox.tell(Event::FirstSnapshotUnseen { view: self.view.number }).await;
             }
-            sleep((waited / 4).min(limit / 4)).await;
+            // All workers look, and each look that fails has asked every gateway of the store.
+            sleep((waited / 4).min(limit)).await;
         }
         Ok(())
     }
