@@ -2,6 +2,7 @@
 //! compaction, scrubbing and clean-up.
 
 mod backlog;
+mod cleaner;
 mod finder;
 mod lookup_queue;
 mod losses;
@@ -29,6 +30,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use self::cleaner::Cleaner;
 use self::finder::{Finder, Questions};
 use self::losses::{Losses, Missed};
 use self::pacer::Pacer;
@@ -78,8 +80,7 @@ pub(super) struct Storage {
     fetches: Option<mpsc::UnboundedSender<Fetch>>,
     loads: Vec<Task>,
     losses: Losses,
-    /// Tells the clean-up task which checkpoints to keep.
-    clean: Option<watch::Sender<(Checkpoint, Vec<Checkpoint>)>>,
+    cleaner: Option<Cleaner>,
     audit: Option<Task>,
     hints: HintSource,
 }
@@ -101,7 +102,7 @@ impl Storage {
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes).saving_first();
         let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
         let retry = Retry(settings.retry_pause);
-        let (saver, lookups, fetches, loads, clean) = Default::default();
+        let (saver, lookups, fetches, loads, cleaner) = Default::default();
         Self {
             hints: HintSource::new(inbox.runtime().clone()),
             application,
@@ -122,7 +123,7 @@ impl Storage {
             fetches,
             loads,
             losses: Losses::default(),
-            clean,
+            cleaner,
             audit: None,
         }
     }
@@ -278,7 +279,7 @@ impl Storage {
     }
 
     pub(super) fn leave_view(&mut self) {
-        self.clean = None;
+        self.cleaner.iter().for_each(Cleaner::leave_view);
     }
 
     pub(super) fn close(&mut self) {
@@ -383,39 +384,12 @@ impl Storage {
     /// Starts a clean-up, unless the previous one is still running. It is repeated until the next call
     /// or the end of the view, since a delayed upload may bring back what a purge has removed.
     pub(super) fn clean(&mut self, oldest_kept: Checkpoint, pinned: Vec<Checkpoint>) {
-        let (request, mut requests) = match &self.clean {
-            Some(request) => return drop(request.send_replace((oldest_kept, pinned))),
-            None => watch::channel((oldest_kept, pinned)),
-        };
-        let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
-        self.inbox.detach(|_| async move {
-            let (mut last, mut is_first) = (None, true);
-            loop {
-                let request = requests.borrow().clone();
-                let cleaning = async {
-                    let snapshots = snapshots.get(&request.0.view).await?.through(Insistent);
-                    let kept = match last.take().filter(|(earlier, _)| *earlier == request) {
-                        Some((_, kept)) => kept,
-                        None => snapshots.kept(&request.0, &request.1).await?,
-                    };
-                    snapshots.clean_all_but(&last.insert((request, kept)).1).await
-                };
-                match cleaning.await {
-                    Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
-                    // Another worker may have cleaned further since this one was last the first.
-                    Err(Error::Missing { .. }) if is_first => {}
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot clean the store; will try again later")
-                    }
-                }
-                is_first = false;
-                requests.mark_unchanged();
-                if let Ok(Err(_)) = timeout(TUNING.store.max_clean_gap, requests.changed()).await {
-                    return;
-                }
-            }
+        let cleaner = self.cleaner.get_or_insert_with(|| {
+            let (cleaner, work) = Cleaner::new(self.snapshots.clone(), self.metrics.clone());
+            self.inbox.detach(|_| work);
+            cleaner
         });
-        self.clean = Some(request);
+        cleaner.keep(oldest_kept, pinned);
     }
 }
 
