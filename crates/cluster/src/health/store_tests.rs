@@ -24,13 +24,19 @@ const LARGE_TEST_PAUSE: Duration = Duration::from_secs(100);
 /// For how long a member's own slow name counts. The next request of the same save may be slow too.
 const SLOW_NAME_MEMORY: Duration = Duration::from_secs(15);
 
+/// The time between the tests of a member that has saved its part, and is only a witness. A checkpoint that is long late
+/// would otherwise cause many times more writes than it has.
+const WITNESS_PAUSE: Duration = Duration::from_secs(4);
+
 #[derive(Debug, Default)]
 pub(super) struct StoreTests {
     /// The last finished epoch and the checkpoint in flight, each with the time when it changed.
     epoch: (Option<Epoch>, Duration),
     checkpoint: (Option<Epoch>, Duration),
     pub(super) is_needed: bool,
-    next: Duration,
+    /// When the last test began, and the pause that follows it.
+    began: Option<Duration>,
+    pause: Duration,
     /// The start of the first test since the last that passed.
     unanswered_since: Option<Duration>,
     /// Whether the last test passed, and when it ended.
@@ -58,13 +64,18 @@ impl StoreTests {
             }
             epoch.is_some() && now - seen.1 >= TUNING.detection.overdue
         };
-        let is_member = condition.activity != Activity::Spare;
-        self.is_needed |= is_late(&mut self.epoch, is_member.then_some(condition.epoch))
-            | is_late(&mut self.checkpoint, condition.checkpoint.map(|it| it.epoch));
-        let is_due = self.is_needed && now >= self.next;
+        let stands_by =
+            (condition.activity, condition.epoch, condition.step) == (Activity::Running, 0, 0);
+        let has_epochs = condition.activity != Activity::Spare && !stands_by;
+        let is_stalled = is_late(&mut self.epoch, has_epochs.then_some(condition.epoch));
+        self.is_needed |=
+            is_stalled | is_late(&mut self.checkpoint, condition.checkpoint.map(|it| it.epoch));
+        let is_witness = !is_stalled && condition.checkpoint.is_some_and(|it| it.is_saved);
+        self.pause = if is_witness { WITNESS_PAUSE } else { TUNING.detection.standstill };
+        let is_due = self.is_needed && self.began.is_none_or(|at| now >= at + self.pause);
         if is_due {
             self.unanswered_since.get_or_insert(now);
-            self.next = now + TUNING.detection.standstill;
+            self.began = Some(now);
         }
         is_due
     }
@@ -135,7 +146,7 @@ impl StoreTests {
     }
 
     pub(super) fn result(&self, now: Duration) -> StoreTest {
-        let max_age = TUNING.detection.standstill + TUNING.detection.overdue;
+        let max_age = self.pause + TUNING.detection.overdue;
         match self.last.filter(|(_, at)| now - *at <= max_age) {
             Some((true, _)) => StoreTest::Passed,
             Some((false, _)) => StoreTest::Failed,
@@ -148,4 +159,26 @@ impl StoreTests {
 fn checkpoint_of(condition: Condition) -> (ViewNumber, Option<Epoch>) {
     // A checkpoint outlasts handovers.
     condition.checkpoint.map_or((condition.view, None), |it| (0, Some(it.epoch)))
+}
+
+#[test]
+fn a_member_that_stands_by_tests_only_for_a_late_checkpoint_and_seldom_once_it_has_saved() {
+    let tests_in_a_minute = |is_saved: Option<bool>| {
+        let part = |is_saved| crate::CheckpointPart { epoch: 1, bytes: 0, is_saved };
+        let (activity, checkpoint) = (Activity::Running, is_saved.map(part));
+        let (condition, mut tests) =
+            (Condition { activity, checkpoint, ..Condition::default() }, StoreTests::default());
+        let begins = |now: &Duration| {
+            let begins = tests.begin(*now, condition);
+            if begins {
+                tests.finish(*now, true);
+            }
+            assert!(
+                now.as_secs() < 2 || is_saved.is_none() || tests.result(*now) == StoreTest::Passed
+            );
+            begins
+        };
+        (0..600).map(|it| it * Duration::from_millis(100)).filter(begins).count()
+    };
+    assert_eq!([None, Some(true), Some(false)].map(tests_in_a_minute), [0, 15, 58]);
 }
