@@ -3,7 +3,7 @@
 use epochwright_cluster::{Activity, Wait};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::rig::Rig;
+use crate::rig::{Node, Rig};
 use crate::stalls::hold_up_checkpoint;
 
 const WORKERS: usize = 24;
@@ -65,6 +65,20 @@ fn a_single_slow_part_evicts_nobody() {
         rig.workers[5].small_tests_hang = small_tests_hang;
         assert_eq!(rig.run(120_000), 0);
     }
+}
+
+#[test]
+fn a_few_failed_probes_do_not_convict_a_worker_whose_part_is_slow() {
+    let mut rig = Rig::running(6);
+    hold_up_checkpoint(&mut rig, 5);
+    rig.workers[5].has_slow_part = true;
+    assert_eq!(rig.run(70_000), 0);
+    rig.separate(&[Node::Worker(5)], &[Node::Store]);
+    assert_eq!(rig.run(2000), 0);
+    rig.cuts.clear();
+    assert_eq!(rig.run(20_000), 0);
+    rig.separate(&[Node::Worker(5)], &[Node::Store]);
+    assert_eq!((rig.run(28_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
 }
 
 #[test]

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Case;
+use super::symptom::Evidence;
 use super::testers::{Testers, share_of_budget, with_large_test};
 use crate::coordinator::heartbeats::{ClusterHealth, Entry};
 use crate::tuning::TUNING;
@@ -77,12 +78,21 @@ impl SameObject {
         let own = BTreeSet::from_iter(own.map(|((worker, _), _)| *worker));
         let (suspects, others): (Vec<_>, Vec<_>) =
             health.members.iter().partition(|it| own.contains(&it.incarnation));
-        // All workers probe the same names, so a suspect whose probes fail needs no test.
-        let testable = |members: &[&Member]| {
-            let heard = members.iter().filter_map(|it| health.lately(it));
-            Vec::from_iter(heard.filter(|it| it.heartbeat.self_check.reaches_store))
-        };
-        let (tried, mut peers) = (testable(&suspects), testable(&others));
+        // All workers probe the same names, so a suspect whose probes keep failing needs no test. A busy store
+        // fails a few of anyone's.
+        let probes = since.iter().filter(|((_, it), since)| {
+            it.evidence == Evidence::Probe && it.fault.is_about_store() && is_old(**since)
+        });
+        let cut_off = BTreeSet::from_iter(probes.map(|((worker, _), _)| *worker));
+        let heard =
+            |members: &[&Member]| Vec::from_iter(members.iter().filter_map(|it| health.lately(it)));
+        let (mut tried, mut peers) = (heard(&suspects), heard(&others));
+        tried.retain(|it| {
+            it.heartbeat.self_check.reaches_store
+                || it.large_test() == StoreTest::Passed
+                || !cut_off.contains(&it.heartbeat.member.incarnation)
+        });
+        peers.retain(|it| it.heartbeat.self_check.reaches_store);
         let has_failed = |it: &Entry| it.large_test() == StoreTest::Failed;
         let retested =
             tried.iter().find(|it| Some(it.heartbeat.member.incarnation) == self.retested);
