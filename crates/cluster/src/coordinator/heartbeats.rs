@@ -7,7 +7,8 @@ use epochwright_engine::{PartitionId, WorkerIndex};
 
 use crate::tuning::TUNING;
 use crate::{
-    Activity, ControlLog, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber,
+    Activity, ControlLog, EngineState, Heartbeat, Member, ProbeReport, SelfCheck, StoreTest, View,
+    ViewNumber,
 };
 
 #[derive(Debug)]
@@ -31,6 +32,9 @@ pub(super) struct Entry {
     waits_since: Duration,
     /// The last view before that of its load in which it reported one, and the bytes that it held then.
     held_before: (ViewNumber, u64),
+    /// When it last reached the store, and when it last did not.
+    reached_store: Option<Duration>,
+    missed_store: Option<Duration>,
     hung_up: bool,
 }
 
@@ -101,8 +105,16 @@ impl HeartbeatTable {
             let held_before = old.map_or((0, 0), |old| {
                 if old.held().0 == heartbeat.load.view { old.held_before } else { old.held() }
             });
+            let (mut reached_store, mut missed_store) =
+                old.map_or((None, None), |it| (it.reached_store, it.missed_store));
+            match heartbeat.self_check {
+                SelfCheck { has_missed_store_probe: false, .. } => reached_store = Some(now),
+                _ => missed_store = reached_store.map(|_| now),
+            }
             let entry = Entry {
                 heartbeat,
+                reached_store,
+                missed_store,
                 first_heard,
                 heard: now,
                 returned,
@@ -165,11 +177,22 @@ impl HeartbeatTable {
         let (heard, mut spares): (Vec<_>, Vec<_>) =
             self.present().partition(|worker| members.contains(&worker.member));
         let fingerprint = std::cell::LazyCell::new(|| log.home().map_or(0, View::fingerprint));
+        // A busy store fails one worker after another. Each newcomer that dropped out for that would change the plan.
+        let is_recent =
+            |at: Option<Duration>| at.is_some_and(|at| self.now - at < TUNING.detection.calm);
+        let entry = |it: &Heartbeat| &self.entries[&it.member.incarnation];
+        let is_excused = |spare: &Heartbeat| {
+            is_recent(entry(spare).reached_store)
+                && log.intent().is_some_and(|it| it.view.members.contains(&spare.member))
+                && heard
+                    .iter()
+                    .any(|it| it.self_check.reaches_store && is_recent(entry(it).missed_store))
+        };
         spares.retain(|spare| {
             spare.condition.view >= log.home().map_or(0, |home| home.number)
                 && spare.view_fingerprint == *fingerprint
                 && spare.self_check.reaches_log
-                && spare.self_check.reaches_store
+                && (spare.self_check.reaches_store || is_excused(spare))
         });
         // Of two processes with one name and version, the newer is the one that the operator meant.
         spares.sort_by_key(|spare| (&spare.member.name, spare.member.version, spare.beat));
@@ -206,7 +229,8 @@ pub(super) struct ClusterHealth<'a> {
     pub(super) members: &'a [Member],
     /// The heartbeats of the members that can be heard. Only their probe reports are used.
     pub(super) heard: Vec<&'a Heartbeat>,
-    /// The heartbeats of other workers that have read the home view, and reach the log and the store.
+    /// The heartbeats of other workers that have read the home view, and reach the log and the store. The newcomers
+    /// of a move may miss the store for some seconds, if members do too.
     pub(super) spares: Vec<&'a Heartbeat>,
     /// Probe reports and their probers, by the incarnation of the probed worker.
     reports: BTreeMap<u64, Vec<(&'a Member, &'a ProbeReport)>>,

@@ -411,6 +411,27 @@ fn a_growth_ends_although_some_newcomer_is_paused_at_every_moment() {
 }
 
 #[test]
+fn a_store_that_fails_one_worker_after_another_changes_no_plan() {
+    let mut rig = Rig::running(8);
+    for newcomer in 8..16 {
+        rig.start(newcomer);
+        rig.workers[newcomer].preloads = false;
+    }
+    rig.run(2000);
+    let plan = |rig: &Rig| rig.intent.as_ref().map(|it| it.view.members.len());
+    for turn in 0..8 {
+        rig.separate(&[Worker(turn)], &[Store]);
+        rig.run(1000);
+        rig.cuts.clear();
+        rig.separate(&[Worker(8 + turn)], &[Store]);
+        assert_eq!((rig.run(3000), plan(&rig)), (0, Some(16)));
+        rig.cuts.clear();
+    }
+    rig.separate(&[Worker(8)], &[Store]);
+    assert_eq!((rig.run(13_000), plan(&rig)), (0, Some(15)));
+}
+
+#[test]
 fn a_move_waits_for_its_preloads_and_takes_in_latecomers() {
     let mut rig = Rig::running(3);
     rig.start(3);
