@@ -40,6 +40,8 @@ pub(super) struct Owners {
     pub(super) laggards: Laggards,
     /// Since when every member has had to own its share, however late it is.
     bound_since: Option<Duration>,
+    /// Since when some member has missed a part that the first member has stored.
+    apart_since: Option<Duration>,
     has_begun: bool,
     /// The last handover left members out. Under load, a new home view should not undo that for long.
     was_narrow: bool,
@@ -135,6 +137,16 @@ impl Owners {
         is_sound.then_some(owners)
     }
 
+    /// Only as owners do members find out that they have different stores, and say so. Mostly the first is just slow.
+    fn why_apart(&mut self, now: Duration, health: &ClusterHealth<'_>) -> Option<&'static str> {
+        let first = health.members.first().and_then(|it| health.last_heartbeat(it));
+        let is_stored = first.and_then(|it| it.condition.checkpoint).is_some_and(|it| it.is_saved);
+        let is_missed = is_stored && health.heard.iter().any(|it| it.condition.misses_first_part);
+        self.apart_since = is_missed.then(|| self.apart_since.unwrap_or(now));
+        (now - self.apart_since? >= 2 * TUNING.detection.overdue)
+            .then_some("some members may have another store")
+    }
+
     pub(super) fn examine(
         &mut self,
         now: Duration,
@@ -191,7 +203,7 @@ impl Owners {
         if log.is_handed_over() {
             self.was_narrow = !health.is_at_home();
         }
-        let bond = why_home(health, log, is_upgrading);
+        let bond = why_home(health, log, is_upgrading).or(self.why_apart(now, health));
         self.bound_since = bond.and(self.bound_since.or(Some(now)));
         let hears_most = 2 * health.heard.len() > health.members.len();
         let has_run = log.checkpoint().is_some()

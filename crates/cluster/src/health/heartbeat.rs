@@ -72,6 +72,8 @@ pub struct Condition {
     pub is_anyone_cut_off: bool,
     /// It should own the partitions that it stores, to repair them or to hold input back for them.
     pub needs_its_share: bool,
+    /// It has stored its part of the home view's first checkpoint, and has just failed to find the first member's.
+    pub misses_first_part: bool,
     /// Its wall clock does not bear out the cluster's time, so it has something to say in the vote on that.
     pub doubts_time: bool,
     pub wait: Wait,

@@ -259,6 +259,7 @@ impl Worker {
             is_anyone_cut_off: matches!(self.phase, Phase::Running(_))
                 && self.carryover.is_anyone_cut_off,
             needs_its_share: self.needs_its_share(),
+            misses_first_part: self.context.keeper.misses_first_part(self.context.now.elapsed),
             doubts_time: self.steps.clock.doubts_time(self.context.now),
             wait: self.wait().unwrap_or_default(),
             sent: membership.and_then(Membership::sent),
@@ -296,7 +297,6 @@ impl Worker {
             _ => return false,
         };
         is_stuck
-            || cx.keeper.may_be_apart()
             || self.store.has_failed(cx)
             || self.store.has_damage()
             || self.store.wants_checkpoint()

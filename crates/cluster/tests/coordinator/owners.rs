@@ -315,6 +315,19 @@ fn trouble_with_the_store_or_the_time_makes_every_member_an_owner() {
 }
 
 #[test]
+fn members_that_miss_the_first_ones_part_become_owners_only_once_that_is_stored() {
+    let mut rig = rig();
+    delay(&mut rig, 4, 4);
+    assert_eq!(rig.run(2000), 1);
+    rig.has_slow_names = true;
+    rig.workers.iter_mut().for_each(|it| it.has_saved = Some(false));
+    rig.workers[1..].iter_mut().for_each(|it| it.misses_first_part = true);
+    assert_eq!(rig.run(10_000), 0);
+    rig.workers[0].has_saved = Some(true);
+    assert_eq!((rig.run(3000), rig.run(2000), owning(&rig).len()), (0, 1, 12));
+}
+
+#[test]
 fn a_member_that_holds_up_checkpoints_is_evicted_although_handovers_come_every_second() {
     type Fault = fn(&mut Rig, usize);
     let faults: [(Fault, _); 2] = [

@@ -54,6 +54,7 @@ pub(crate) struct Worker {
     pub(crate) state_bytes: u64,
     pub(crate) misses_checkpoint: bool,
     pub(crate) needs_its_share: bool,
+    pub(crate) misses_first_part: bool,
     pub(crate) doubts_time: bool,
     /// Whether it has saved its part of a checkpoint that is in flight.
     pub(crate) has_saved: Option<bool>,
@@ -232,6 +233,7 @@ impl Rig {
             lacks_memory: false,
             misses_checkpoint: false,
             needs_its_share: false,
+            misses_first_part: false,
             doubts_time: false,
             has_saved: None,
             part_bytes: 0,
@@ -379,6 +381,7 @@ impl Rig {
         let condition = Condition {
             keeps_standbys: worker.keeps_standbys,
             needs_its_share: worker.needs_its_share,
+            misses_first_part: worker.misses_first_part,
             doubts_time: worker.doubts_time,
             holds: if worker.keeps_standbys && !worker.is_loading_standbys {
                 worker.holds

@@ -44,8 +44,8 @@ struct Flight {
     part: CheckpointPart,
     /// Until it has all of its partitions.
     snapshot: Option<Snapshot>,
-    /// It has stored its part, and waits to see that of the first member.
-    is_alone: bool,
+    /// When it last looked in vain for the first member's part, having stored its own.
+    missed_first: Option<Duration>,
 }
 
 /// What a member that owns nothing would have said in an epoch's status.
@@ -80,13 +80,15 @@ impl Keeper {
         self.taken.is_some() || self.began_handed_over
     }
 
-    pub(crate) fn first_snapshot_unseen(&mut self) {
-        self.flight.iter_mut().for_each(|it| it.is_alone = true);
+    pub(crate) fn first_snapshot_unseen(&mut self, now: Duration) {
+        self.flight.iter_mut().for_each(|it| it.missed_first = Some(now));
     }
 
-    /// Whether it may have another store than the home view's first member. Only an owner can find that out.
-    pub(crate) fn may_be_apart(&self) -> bool {
-        self.flight.as_ref().is_some_and(|it| it.is_alone && !it.part.is_saved)
+    /// The home view's first member may have another store, or may only be slow.
+    pub(crate) fn misses_first_part(&self, now: Duration) -> bool {
+        let missed =
+            self.flight.as_ref().filter(|it| !it.part.is_saved).and_then(|it| it.missed_first);
+        missed.is_some_and(|at| now - at < TUNING.detection.overdue)
     }
 
     pub(crate) fn partitions(&self) -> &[PartitionId] {
@@ -110,7 +112,7 @@ impl Keeper {
             let leeway = cx.settings.unsaved_time.saturating_sub(now.elapsed - last);
             let snapshot = Snapshot::empty(accepted, leeway, history.leases.purge_through());
             let part = CheckpointPart { epoch: snapshot.epoch(), bytes: 0, is_saved: false };
-            keeper.flight = Some(Flight { part, snapshot: Some(snapshot), is_alone: false });
+            keeper.flight = Some(Flight { part, snapshot: Some(snapshot), missed_first: None });
             keeper.taken = Some([first, now.elapsed]);
             keeper.save_if_whole(&mut cx.effects);
         }

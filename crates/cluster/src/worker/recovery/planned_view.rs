@@ -139,12 +139,14 @@ impl PlannedView {
         is_due.then(|| View { first_owners: first_owners(), ..self.view.clone() })
     }
 
-    /// The present owners, if they are few and all keep their copies. So a machine that returns to its team joins no step.
+    /// The present owners, if they are few. So a machine that returns to its team joins no step. A partition that changes
+    /// its team goes to an owner there.
     fn first_owners(&self, cx: &Context) -> Option<Vec<WorkerIndex>> {
         let (view, next) = (cx.history.view()?, &self.view);
         let places = Vec::from_iter(view.members.iter().map(|it| next.index_of(it)));
         let owners = (0..).zip(&view.placement.owners).map(|(id, owner)| {
-            next.holders(id).find(|it| Some(*it) == places[usize::from(*owner)])
+            let present = next.holders(id).find(|it| Some(*it) == places[usize::from(*owner)]);
+            present.or_else(|| next.holders(id).find(|it| places.contains(&Some(*it))))
         });
         let are_few = !next.teams.is_empty() && !view.has_owners_of(cx.history.home());
         (are_few && !self.is_upgrade).then(|| owners.collect())?
