@@ -352,9 +352,24 @@ async fn ceph_conforms_also_with_a_dead_and_a_frozen_gateway() {
     let mut ceph = tokio::task::block_in_place(TestStore::start).unwrap();
     let address = ceph.address();
     conforms(&*connect(&address), &*connect(&address)).await;
+    skips_old_views(&*connect(&address.replace('?', "/views?"))).await;
 
     ceph.freeze("s3-0").unwrap();
     ceph.kill("s3-1").unwrap();
     let address = address.replace('?', "/a/prefix?");
     conforms(&*connect(&address), &*connect(&address)).await;
+}
+
+/// A page has 1,000 names.
+async fn skips_old_views(store: &dyn ObjectStore) {
+    let name = |view: u64, worker: u64| format!("v{view:06}-w{worker:03}-e{view:012}.checkpoint");
+    let wanted = [name(2, 0), name(2, 1), name(3, 0)];
+    let names = Vec::from_iter((0..1010).map(|worker| name(1, worker)).chain(wanted.clone()));
+    for some in names.chunks(16) {
+        let puts = some.iter().map(|name| store.put(name, "1".into()));
+        futures::future::try_join_all(puts).await.unwrap();
+    }
+    let listed = store.list_since(2).await.unwrap();
+    assert_eq!((listed.len(), store.list().await.unwrap().len()), (1003, 1013));
+    assert!(listed[1000..].iter().map(|it| &it.name).eq(&wanted));
 }
