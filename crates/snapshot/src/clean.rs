@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwright_cluster::{Checkpoint, ViewNumber};
 use epochwright_engine::{Epoch, WorkerIndex};
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 
 use crate::manifest::Manifest;
 use crate::name::{ObjectName, Origin};
@@ -108,11 +108,13 @@ impl Snapshots {
             bytes: dead.iter().map(|object| object.bytes).sum(),
             kept_bytes: kept.iter().map(|object| object.bytes).sum(),
         };
-        let deletes =
-            stream::iter(dead).map(|object| async move { self.store.delete(&object.name).await });
-        // A delete that fails does not keep the others from being tried.
-        let answers: Vec<_> =
-            deletes.buffer_unordered(self.tuning.parallel_requests).collect().await;
-        answers.into_iter().collect::<Result<(), _>>().map(|()| cleaned)
+        // If each answer let the next delete go, all open ones would soon wait at the store's slowest machine, ahead of
+        // the checkpoints. A delete that fails does not keep the others from being tried.
+        let mut outcome = Ok(cleaned);
+        for batch in dead.chunks(self.tuning.parallel_requests) {
+            let answers = join_all(batch.iter().map(|it| self.store.delete(&it.name))).await;
+            outcome = outcome.and(answers.into_iter().collect::<Result<(), _>>().map(|()| cleaned));
+        }
+        outcome
     }
 }

@@ -118,17 +118,22 @@ pub(crate) fn without_put_number(listed: &str) -> &str {
     listed.split_once('#').map_or(listed, |(name, _)| name)
 }
 
-/// If these sorted names end in a view before `since`, and have passed an earlier worker's checkpoints in it, returns a name
-/// just behind that view's. Every worker has a part of each announced checkpoint, so the names include the view's newest.
-pub(crate) fn end_of_older_view(listed: &[Listed], since: ViewNumber) -> Option<String> {
+/// Where a [skim](crate::ObjectStore::skim) may go on after these sorted names: behind the mirrors, or behind a view of which
+/// they have all of one worker's checkpoints. Every worker has a part of each announced checkpoint.
+pub(crate) fn skip_after(listed: &[Listed]) -> Option<String> {
     let text = &listed.last()?.name;
-    let last = ObjectName::of_listed(text).filter(|it| it.view < since)?;
-    let (start, _) = text.split_once("-w")?;
-    let in_view = listed.iter().rev().take_while(|it| it.name.starts_with(start));
-    let mut names = in_view.filter_map(|it| ObjectName::of_listed(&it.name));
-    names
-        .any(|it| it.worker != last.worker && matches!(it.origin, Origin::Checkpoint { .. }))
-        .then(|| format!("{start}-x"))
+    let (last, (view, _)) = (ObjectName::of_listed(text)?, text.split_once("-w")?);
+    if text.starts_with(MIRROR) {
+        return Some(format!("{MIRROR}x"));
+    }
+    let names = listed.iter().rev().take_while(|it| it.name.starts_with(view));
+    let is_checkpoint = |it: &ObjectName| matches!(it.origin, Origin::Checkpoint { .. });
+    let mut checkpoints =
+        names.filter_map(|it| ObjectName::of_listed(&it.name)).filter(is_checkpoint);
+    // A worker's checkpoints sort before its merged objects.
+    checkpoints
+        .any(|it| it.view == last.view && (it.worker != last.worker || !is_checkpoint(&last)))
+        .then(|| format!("{view}-x"))
 }
 
 const MIRROR: &str = "mirror-";

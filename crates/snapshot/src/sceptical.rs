@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use epochwright_cluster::ViewNumber;
 
 use crate::{Error, Listed, ObjectStore, Part, Writer};
 
@@ -28,8 +27,8 @@ impl ObjectStore for Sceptical {
         self.0.list().await
     }
 
-    async fn list_since(&self, view: ViewNumber) -> Result<Vec<Listed>, Error> {
-        self.0.list_since(view).await
+    async fn skim(&self) -> Result<Vec<Listed>, Error> {
+        self.0.skim().await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Error> {

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use epochwright_cluster::ViewNumber;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -34,8 +33,8 @@ pub trait ObjectStore: Send + Sync + 'static {
     /// Every object, in any order.
     async fn list(&self) -> Result<Vec<Listed>, Error>;
 
-    /// The same, but of each view before this one it may leave out all except one worker's checkpoints.
-    async fn list_since(&self, _: ViewNumber) -> Result<Vec<Listed>, Error> {
+    /// The same, but it may leave out the mirrors, and all of each view except one worker's checkpoints.
+    async fn skim(&self) -> Result<Vec<Listed>, Error> {
         self.list().await
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use epochwright_cluster::Checkpoint;
 use epochwright_cluster::worker::{Loss, LostStack};
-use epochwright_cluster::{Checkpoint, ViewNumber};
 use epochwright_engine::{Epoch, Secret, kind};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -16,11 +16,11 @@ impl Snapshots {
     /// The newest epoch of which any worker has begun to store a snapshot, or 0. The log had that
     /// epoch's cut by then.
     ///
-    /// A log that has the view `logged` has all cuts of the earlier ones. So the answer may leave those views out, but
-    /// for one worker's checkpoints in each. Those show if they are of another history.
-    pub async fn newest_epoch(&self, ours: Secret, logged: ViewNumber) -> Result<Epoch, Error> {
+    /// Every new process asks, so a large store is only [skimmed](crate::ObjectStore::skim). That may miss a checkpoint which
+    /// some workers have yet to store, but none that was announced.
+    pub async fn newest_epoch(&self, ours: Secret) -> Result<Epoch, Error> {
         self.check_claim(ours).await?;
-        let listed = self.store.list_since(logged).await?;
+        let listed = self.store.skim().await?;
         let epochs = listed.iter().filter_map(|it| match ObjectName::of_listed(&it.name)?.origin {
             Origin::Checkpoint { epoch } => Some(epoch),
             Origin::Compaction { .. } => None,

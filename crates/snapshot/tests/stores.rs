@@ -235,7 +235,7 @@ async fn an_empty_continuation_token_does_not_begin_the_listing_again() {
 }
 
 #[tokio::test]
-async fn a_listing_since_a_view_goes_on_behind_an_older_one() {
+async fn a_skim_goes_on_behind_a_view() {
     let (address, heads, _keys) = serve_bucket(|head| {
         let fields = match head.contains("start-after") {
             false => {
@@ -250,7 +250,7 @@ async fn a_listing_since_a_view_goes_on_behind_an_older_one() {
         assert!(!head.contains("continuation-token"), "{head}");
         (200, "etag: 1", format!("<ListBucketResult>{fields}</ListBucketResult>"))
     });
-    assert_eq!(connect(&address).list_since(2).await.unwrap().len(), 2);
+    assert_eq!(connect(&address).skim().await.unwrap().len(), 2);
     let last = heads.try_iter().last().unwrap();
     assert!(last.contains("start-after=v000001-x"), "{last}");
 }
@@ -369,7 +369,7 @@ async fn skips_old_views(store: &dyn ObjectStore) {
         let puts = some.iter().map(|name| store.put(name, "1".into()));
         futures::future::try_join_all(puts).await.unwrap();
     }
-    let listed = store.list_since(2).await.unwrap();
+    let listed = store.skim().await.unwrap();
     assert_eq!((listed.len(), store.list().await.unwrap().len()), (1003, 1013));
     assert!(listed[1000..].iter().map(|it| &it.name).eq(&wanted));
 }

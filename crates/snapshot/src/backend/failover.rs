@@ -14,7 +14,7 @@
 //! avoided gets no such allowance, because one in a lost zone stays silent for long.
 //!
 //! Part of a store can be slow through every gateway. Each copy then joins the very queue that is long, and stays there
-//! when it is cancelled. So lateness earns one copy, and there are more only while the gateways leave pings unanswered.
+//! when it is cancelled. So lateness earns at most one copy, and there are more only while the gateways leave pings unanswered.
 //! A request that is given up and sent again would never end in such a store. So a client with *patience* sends it
 //! again, but also goes on waiting for the first answer.
 //!
@@ -32,7 +32,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use epochwright_cluster::ViewNumber;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -42,7 +41,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::advance::Advance;
 use super::read_window::ReadWindow;
 use crate::insistent::insist;
-use crate::name::end_of_older_view;
+use crate::name::skip_after;
 use crate::store::SAMPLE;
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part, claim};
@@ -62,15 +61,27 @@ struct Transfer<'a> {
     /// For how long it may advance without a step that shows.
     unseen: Duration,
     sample: Sample<'a>,
+    /// No call and no checkpoint waits for it.
+    is_upkeep: bool,
 }
 
 impl<'a> Transfer<'a> {
+    fn plain(bytes: u64) -> Self {
+        let sample: Sample = &|_| std::future::ready(false).boxed();
+        Self { bytes, unseen: Duration::ZERO, sample, is_upkeep: false }
+    }
+
+    fn upkeep(bytes: u64) -> Self {
+        Self { is_upkeep: true, ..Self::plain(bytes) }
+    }
+
     fn upload(bytes: u64) -> Self {
         let unseen = bytes.min(BACKEND.buffered_bytes) as f64 / BACKEND.buffered_rate;
         Self {
             bytes,
             unseen: Duration::from_secs_f64(unseen),
             sample: &|it| it.takes_sample().boxed(),
+            is_upkeep: false,
         }
     }
 
@@ -237,8 +248,7 @@ impl Failover {
         bytes: u64,
         request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
-        let sample: Sample = &|_| std::future::ready(false).boxed();
-        self.hedged_transfer(Transfer { bytes, unseen: Duration::ZERO, sample }, request).await
+        self.hedged_transfer(Transfer::plain(bytes), request).await
     }
 
     /// Begins a round of requests whenever the earlier ones have stood still, until the first has failed.
@@ -255,7 +265,8 @@ impl Failover {
             advances.push(advance.clone());
             let round = Transfer { unseen: std::mem::take(&mut unseen), ..transfer };
             let number = advances.len() - 1;
-            let asking = self.ask_in_turn(round, usize::from(number == 0), advance, &request);
+            let can_wait = number > 0 || (transfer.is_upkeep && !self.patience.is_zero());
+            let asking = self.ask_in_turn(round, usize::from(!can_wait), advance, &request);
             rounds.push(asking.map(move |it| (number, it)));
             next_look = next_look.max(Instant::now()) + transfer.timeout();
             loop {
@@ -311,6 +322,29 @@ impl Failover {
         let pings = || FuturesUnordered::from_iter(self.gateways.iter().map(Gateway::ping));
         while timeout(limit, pings().any(std::future::ready)).await == Ok(true) {
             sleep(limit).await;
+        }
+    }
+
+    async fn list_pages(&self, mut can_skip: bool) -> Result<Vec<Listed>, Error> {
+        // Each page is hedged by itself. A whole listing can take minutes, so it would always look
+        // late, and every gateway would be asked for all of it.
+        let (mut listed, mut token, mut after) = (Vec::new(), None::<String>, None::<String>);
+        loop {
+            let start = after.as_deref().map(Start::After).or(token.as_deref().map(Start::Token));
+            let ask = || {
+                self.hedged_transfer(Transfer::upkeep(PAGE_BYTES), |it| {
+                    it.pages.page(start.unwrap_or(Start::First))
+                })
+            };
+            let (page, next) = if start.is_some() { insist(ask).await? } else { ask().await? };
+            // Some services list in no order, or begin again when they are given a name.
+            can_skip &= after.iter().chain(page.iter().map(|it| &it.name)).is_sorted();
+            let is_empty = page.is_empty();
+            listed.extend(page);
+            if next.is_none() {
+                return Ok(listed);
+            }
+            (token, after) = (next, (can_skip && !is_empty).then(|| skip_after(&listed)).flatten());
         }
     }
 
@@ -475,7 +509,7 @@ impl ObjectStore for Failover {
         let range = part.within(u64::MAX);
         let sample: Sample =
             &|it| it.store.get(name, Part::Last(BACKEND.sample_bytes)).map(|it| it.is_ok()).boxed();
-        let download = Transfer { bytes: range.end - range.start, unseen: Duration::ZERO, sample };
+        let download = Transfer { sample, ..Transfer::plain(range.end - range.start) };
         let read = self.hedged_transfer(download, |it| it.store.get(name, part.clone()));
         let read = self.reads.admit(download.bytes, read).await;
         self.is_claimed.fetch_or(name == claim::OBJECT && read.is_ok(), Ordering::Relaxed);
@@ -501,33 +535,15 @@ impl ObjectStore for Failover {
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
-        self.list_since(0).await
+        self.list_pages(false).await
     }
 
-    async fn list_since(&self, view: ViewNumber) -> Result<Vec<Listed>, Error> {
-        // Each page is hedged by itself. A whole listing can take minutes, so it would always look
-        // late, and every gateway would be asked for all of it.
-        let (mut listed, mut token, mut after) = (Vec::new(), None::<String>, None::<String>);
-        let mut can_skip = true;
-        loop {
-            let start = after.as_deref().map(Start::After).or(token.as_deref().map(Start::Token));
-            let ask = || {
-                self.hedged_request(PAGE_BYTES, |it| it.pages.page(start.unwrap_or(Start::First)))
-            };
-            let (page, next) = if start.is_some() { insist(ask).await? } else { ask().await? };
-            // Some services list in no order, or begin again when they are given a name.
-            can_skip &= after.iter().chain(page.iter().map(|it| &it.name)).is_sorted();
-            listed.extend(page);
-            after = end_of_older_view(&listed, view).filter(|_| can_skip);
-            if next.is_none() {
-                return Ok(listed);
-            }
-            token = next;
-        }
+    async fn skim(&self) -> Result<Vec<Listed>, Error> {
+        self.list_pages(true).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Error> {
-        self.hedged_request(0, |it| it.store.delete(name)).await
+        self.hedged_transfer(Transfer::upkeep(0), |it| it.store.delete(name)).await
     }
 }
 
@@ -599,17 +615,19 @@ mod tests {
         }
     }
 
-    /// View 1 has 200 objects and as many mirrors, and each page takes 100 ms. Returns the newest epoch for a
-    /// log in view 447, and the number of pages.
+    /// Views 1 and 447 each have 200 objects and as many mirrors, and each page takes 100 ms. Returns the newest epoch, and
+    /// the number of pages.
     async fn inspect(more: &[&str], can_skip: bool) -> (u64, u128) {
         let (store, secret) = (Arc::<MemoryStore>::default(), epochwright_engine::Secret::PUBLIC);
         let snapshots = |store: Arc<dyn ObjectStore>| {
             crate::Snapshots::new(store, Arc::new(crate::InlineSpawner), Default::default())
         };
         snapshots(store.clone()).claim(secret).await.unwrap();
-        let old = (0..200).map(|it| format!("v000001-w{:03}-e{it:012}.checkpoint", it / 2));
-        let old = old.flat_map(|name| [crate::name::mirror_of(&name), name]);
-        for name in old.chain(more.iter().map(|it| it.to_string())) {
+        let name =
+            |view, it: u32| format!("v{view:06}-w{:03}-e{:012}.checkpoint", it / 2, view + it % 2);
+        let usual = (0..200).flat_map(|it| [name(1, it), name(447, it)]);
+        let usual = usual.flat_map(|name| [crate::name::mirror_of(&name), name]);
+        for name in usual.chain(more.iter().map(|it| it.to_string())) {
             store.put(&name, Bytes::new()).await.unwrap();
         }
         let pages = Fake(store.clone(), Some(Duration::from_millis(100)));
@@ -617,25 +635,24 @@ mod tests {
             if can_skip { Arc::new(pages) } else { Arc::new(Plain(pages)) };
         let failover = Arc::new(Failover::new(vec![(store, pages)]));
         let (snapshots, began) = (snapshots(failover).through(crate::Sceptical), Instant::now());
-        (snapshots.newest_epoch(secret, 447).await.unwrap(), began.elapsed().as_millis() / 100)
+        (snapshots.newest_epoch(secret).await.unwrap(), began.elapsed().as_millis() / 100)
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_new_process_skips_the_objects_of_old_views_and_finds_every_later_epoch() {
-        let logged = "v000447-w000-e000000000500.checkpoint";
-        for later in [
-            "v000447-w095-e000000000900.checkpoint",
-            "mirror-v000448-w003-e000000000900.checkpoint",
+    async fn a_new_process_skips_most_objects_and_finds_the_newest_checkpoint_of_every_view() {
+        for newest in [
+            "v000447-w000-e000000000900.checkpoint",
+            "v000448-w095-e000000000900.checkpoint",
             "v1000000-w000-e000000000900.checkpoint",
             // Another history, such as that of a restored cluster.
-            "v000030-w001-e000000000900.checkpoint",
             "v000001-w000-e000000000900.checkpoint",
+            "v000030-w001-e000000000900.checkpoint",
         ] {
-            let names = [logged, "v000030-w000-j00000000-0000.merged", later];
+            let names = ["v000030-w000-j00000000-0000.merged", newest];
             let (epoch, pages) = inspect(&names, true).await;
-            assert!(epoch == 900 && pages <= 13, "{later}: epoch {epoch} after {pages} pages");
+            assert!(epoch == 900 && pages <= 12, "{newest}: epoch {epoch} after {pages} pages");
             let (epoch, pages) = inspect(&names, false).await;
-            assert!(epoch == 900 && pages > 400, "{later}: epoch {epoch} after {pages} pages");
+            assert!(epoch == 900 && pages > 800, "{newest}: epoch {epoch} after {pages} pages");
         }
     }
 
@@ -749,8 +766,7 @@ mod tests {
             for megabytes in [5, 70] {
                 let sample: Sample =
                     &|_| sleep(Duration::from_secs(2000 / megabytes)).map(|()| true).boxed();
-                let slow =
-                    Transfer { bytes: megabytes * 1_000_000, unseen: Duration::ZERO, sample };
+                let slow = Transfer { sample, ..Transfer::plain(megabytes * 1_000_000) };
                 assert_eq!(transfer(&store, slow, &[(2000, 0)]).await, (true, 1, 2000));
             }
         }
@@ -991,10 +1007,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_name_that_is_slow_through_every_gateway_gets_few_copies() {
-        for (seconds, most) in [(5, 2), (25, 4), (55, 7)] {
+        for (is_upkeep, seconds, most) in
+            [(false, 5, 2), (false, 25, 4), (false, 55, 7), (true, 5, 1)]
+        {
             let store = failover(&[SOUND; 12]).with_patience(Duration::from_secs(60));
-            let (worked, copies, took) =
-                transfer(&store, Transfer::upload(0), &[(0, seconds)]).await;
+            let kind = Transfer { is_upkeep, ..Transfer::upload(0) };
+            let (worked, copies, took) = transfer(&store, kind, &[(0, seconds)]).await;
             assert!(worked && took == seconds && copies <= most, "{copies} copies in {took} s");
         }
     }

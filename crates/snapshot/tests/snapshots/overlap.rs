@@ -93,7 +93,7 @@ fn two_runs_of_one_restore_both_give_the_log_the_stores_newest_epoch() {
         let target = snapshots(store);
         let point = block_on(restore(2, target.clone()));
         assert_eq!(points.map(|it| it.epoch), [point.epoch; 2], "seed {seed}");
-        assert_eq!(block_on(target.newest_epoch(point.secret, 0)), Ok(point.epoch));
+        assert_eq!(block_on(target.newest_epoch(point.secret)), Ok(point.epoch));
         assert!(
             block_on(target.load(&point.checkpoint(), &[0, 1, 2, 3])).as_ref()
                 == Ok(&cluster.state)

@@ -292,9 +292,7 @@ impl Driver {
             }
             Effect::TrimLogs { control, shards } => host.trim_logs(control, shards),
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
-            Effect::InspectStore(secret) => {
-                self.store_tasks.inspect(host, secret, self.worker.home_view())
-            }
+            Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),
             Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),
             Effect::Discard(_) => {}

@@ -71,10 +71,10 @@ impl StoreTasks {
         });
     }
 
-    pub(super) fn inspect(&self, host: &Host, secret: Secret, view: ViewNumber) {
+    pub(super) fn inspect(&self, host: &Host, secret: Secret) {
         let snapshots = self.snapshots.clone();
         host.spawn(&host.process.scope, async move |host| {
-            let newest = persist(&host, async || snapshots.newest_epoch(secret, view).await).await;
+            let newest = persist(&host, async || snapshots.newest_epoch(secret).await).await;
             host.tell(Event::Inspected(newest.map_err(|error| error.to_string())));
         });
     }

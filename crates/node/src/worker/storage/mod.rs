@@ -152,7 +152,7 @@ impl Storage {
         });
     }
 
-    pub(super) fn inspect(&self, secret: Secret, view: ViewNumber) {
+    pub(super) fn inspect(&self, secret: Secret) {
         let (snapshots, retry) = (self.snapshots.snapshots.through(Sceptical), self.retry);
         let (store, room) = (Arc::clone(&self.store), self.store_bytes.map(|_| self.room.clone()));
         self.inbox.detach(|inbox| async move {
@@ -163,7 +163,7 @@ impl Storage {
                 let is_short = room.borrow().stops_input(false);
                 inbox.tell(Event::StoreShort(is_short)).await;
             }
-            let newest = retry.until_available(|| snapshots.newest_epoch(secret, view)).await;
+            let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
             tracing::info!(took = ?began.elapsed(), "listed the store, as a worker must before it joins");
             inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
         });

@@ -1,8 +1,8 @@
 //! The requests with which a worker tests the store, for its heartbeats.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicUsize};
 
 use epochwright_cluster::TUNING;
 use epochwright_snapshot::{ObjectStore, Part};
@@ -48,7 +48,8 @@ impl Storage {
     /// nothing has to be cleaned up.
     ///
     /// A store takes the writes of one object in turn, and in a stall all workers test at once. With one
-    /// name, the tests of a large cluster would queue up until the store answered nothing else.
+    /// name, the tests of a large cluster would queue up until the store answered nothing else. They would at a slow name
+    /// too, so a worker leaves a name whose test has not passed.
     ///
     /// `store` must be the client that saves checkpoints, so that only its name tells a test from an upload.
     /// `reader` must be another, as for the [probe](Self::probe).
@@ -57,12 +58,21 @@ impl Storage {
         store: Arc<dyn ObjectStore>,
         reader: Arc<dyn ObjectStore>,
     ) -> impl Fn(u64) -> BoxFuture<'static, bool> + Clone + Send + use<> {
-        let (inbox, own) = (self.inbox.clone(), rand::random::<u8>());
+        let (inbox, next) = (self.inbox.clone(), Arc::new(AtomicU8::new(rand::random())));
         move |bytes| {
-            let (store, reader) = (Arc::clone(&store), Arc::clone(&reader));
-            let name = if bytes as usize > SMALL { TEST_OBJECT.into() } else { small_name(own) };
-            let testing =
-                async move { write_and_read(&*store, &*reader, &name, bytes as usize).await };
+            let (store, reader, next) =
+                (Arc::clone(&store), Arc::clone(&reader), Arc::clone(&next));
+            let testing = async move {
+                if bytes as usize > SMALL {
+                    return write_and_read(&*store, &*reader, TEST_OBJECT, bytes as usize).await;
+                }
+                let own = next.fetch_add(1, Relaxed);
+                let has_passed = write_and_read(&*store, &*reader, &small_name(own), SMALL).await;
+                if has_passed {
+                    _ = next.compare_exchange(own.wrapping_add(1), own, Relaxed, Relaxed);
+                }
+                has_passed
+            };
             let testing = AbortOnDropHandle::new(inbox.runtime().spawn(testing));
             testing.map(|passed| passed.unwrap_or(false)).boxed()
         }
