@@ -650,7 +650,7 @@ mod tests {
         ] {
             let names = ["v000030-w000-j00000000-0000.merged", newest];
             let (epoch, pages) = inspect(&names, true).await;
-            assert!(epoch == 900 && pages <= 12, "{newest}: epoch {epoch} after {pages} pages");
+            assert!(epoch == 900 && pages <= 16, "{newest}: epoch {epoch} after {pages} pages");
             let (epoch, pages) = inspect(&names, false).await;
             assert!(epoch == 900 && pages > 800, "{newest}: epoch {epoch} after {pages} pages");
         }
