@@ -16,5 +16,4 @@ Each of these was merged without its changes. `git log --first-parent COMMIT` sh
 | fee5e37a, bb69ca98 | Switches for [the way of a cut's parts](outputs-to-followers.md). | For measuring. |
 | f18a4caf, 63bdf790, 4a67bdff | Switches for [the changes to the steps](own-cores.md), and a hand-out in one hop. | For measuring. |
 | ca67b967..31cfb2a2 | Fewer requests for cold values, whose reads yield to checkpoints. The [whole sale](whole-sale.md) needs it. | Not run on real processes. |
-| ca67b967..5cf7b7fd | An heir that is replaced again rests, and a new worker lists less of the store. The whole sale needs both. | Not run on real processes. |
 | 5a1867ab | A shorter trial of new functions in helpers, which [delays each heir](episodes.md). | Not timed. |
