@@ -360,7 +360,7 @@ async fn ceph_conforms_also_with_a_dead_and_a_frozen_gateway() {
     conforms(&*connect(&address), &*connect(&address)).await;
 }
 
-/// A page has 1,000 names.
+/// A page has at most 1,000 names.
 async fn skips_old_views(store: &dyn ObjectStore) {
     let name = |view: u64, worker: u64| format!("v{view:06}-w{worker:03}-e{view:012}.checkpoint");
     let wanted = [name(2, 0), name(2, 1), name(3, 0)];
@@ -370,6 +370,7 @@ async fn skips_old_views(store: &dyn ObjectStore) {
         futures::future::try_join_all(puts).await.unwrap();
     }
     let listed = store.skim().await.unwrap();
-    assert_eq!((listed.len(), store.list().await.unwrap().len()), (1003, 1013));
-    assert!(listed[1000..].iter().map(|it| &it.name).eq(&wanted));
+    let listed = Vec::from_iter(listed.into_iter().map(|it| it.name));
+    assert!(listed.len() <= 1003 && listed.ends_with(&wanted), "{listed:?}");
+    assert_eq!(store.list().await.unwrap().len(), names.len());
 }
