@@ -302,7 +302,7 @@ impl Storage {
         let paced = move |mut all: VerifiedSnapshots| {
             all.snapshots = match rate {
                 Some(rate) => all.snapshots.through(|store| PacedStore::new(store, rate)),
-                None => all.snapshots.through(Sceptical).recovering(),
+                None => all.snapshots.through(Sceptical).through(Insistent).recovering(),
             };
             all
         };
