@@ -29,7 +29,7 @@ Eight workers on one machine, with an S3 in memory that counts requests. One run
 | **a month** | **$29** | **$4** |
 
 Someone else then read the change, and counted 402 s of 32 workers, from 135 s after the last call, on a machine with a load of 50 to 120. They made 1.6 requests a second, for **$8 a month, where they had cost $99.**
-The listings cost $2.70 with 8 workers and with 32. All else is $0.16 for each worker, so **96 would cost about $18, by calculation.**
+**96 workers made 4.5 requests a second, for $18 a month,** in one run of 201 s that held one checkpoint. Of that, $12 is for writing checkpoints and their mirrors, and $3 for listings. The state was one wallet.
 
 Five resting workers on real processes also lost the store. When all did, for 100 s, nobody was evicted. When one did, it was evicted after 43 s. In both cases the next call took 30 ms.
 
