@@ -21,8 +21,9 @@ Nothing remembers which timer caused the refusal, and a timer is never given up.
 
 **Cost.** Writes count as they are before compression, so one that would just have fitted is shed too.
 
-**Still open.** The timer is tried again in every epoch, whatever it costs, since its queue keeps beginning a new sweep (`timer_quota.rs`). [A later check](../log-and-old-data-check.md) added a steady client to the script.
+**Runs in vain.** The timer was then tried again in most epochs, whatever it cost, since its queue kept beginning a new sweep (`timer_quota.rs`). [A later check](../log-and-old-data-check.md) added a steady client to the script.
 It made 84 calls in 5 s before the timer, and then 27 in 20 s. A run of the timer took up to 0.5 s, with a debug build of the Python package on a busy machine. The timer committed once the disk had grown.
-A queue whose timers were all shed should rest for some times as long as they took. That was not built, and no test shows this.
+A sweep now rests for nine times as long as its shed timers ran, and at most 10 s, so that one which could run again keeps its 30 s. Resting the whole queue would have held up the function's other timers, so newer ones still start.
+In `a_slow_timer_that_the_log_has_no_room_for_takes_little_time_and_delays_no_other`, a timer of 0.5 s took 61 of 65 s of a simulated clock without the rest. With it, the test allows a fifth. We did not measure it on real processes.
 
 **Limits.** Writes that fit singly but not together, or a disk that another program has filled within the last second, still end a view.

@@ -160,6 +160,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         overhead: Duration::from_micros(3),
         kept: 0.75,
         recent_micros: 2_000_000,
+        rest_factor: 9,
+        max_rest: Duration::from_secs(10),
         page_bytes: 2 << 10,
     },
     state: State {
@@ -582,6 +584,10 @@ pub(crate) struct Timers {
     /// For how long after its time a timer may go ahead of a sweep. If more fall due than can be tried in
     /// that time, the rest are left to the sweep, so that they do not hold up later ones.
     pub(crate) recent_micros: u64,
+    /// A sweep rests for this many times as long as its shed timers have run.
+    pub(crate) rest_factor: u32,
+    /// A shed timer that could run now waits this much longer at most. It must run within 30 s.
+    pub(crate) max_rest: Duration,
     /// A page of the index is searched from its start, so longer ones are slower. Each costs about
     /// 120 bytes, so shorter ones take more memory.
     pub(crate) page_bytes: usize,

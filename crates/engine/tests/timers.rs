@@ -222,6 +222,11 @@ impl Application for Scheduler {
                 CLOCK.set(CLOCK.get() + Duration::from_millis(1));
                 0
             }
+            "emit" if invocation.key.contains("huge") => {
+                CLOCK.set(CLOCK.get() + Duration::from_millis(500));
+                scope.emit("huge", &[b'1'; 50_000]);
+                0
+            }
             "emit" if invocation.key.contains("blocked") => {
                 let millis = invocation.key.contains("slowly").into();
                 CLOCK.set(CLOCK.get() + Duration::from_millis(millis));
@@ -428,6 +433,32 @@ fn healthy_and_all_runs_beside_blocked_ones(reserve: usize) -> (usize, usize) {
         RUNS.take();
     }
     (healthy, ran)
+}
+
+#[test]
+fn a_slow_timer_that_the_log_has_no_room_for_takes_little_time_and_delays_no_other() {
+    let mut cluster = cluster(&Scheduler::with(&["set", "emit"]), 1, None);
+    let (began, mut idle) = (CLOCK.get(), Duration::ZERO);
+    // Returns the time after the epoch, and how many timers have run in it.
+    let mut run = |log_room, calls: &[Call]| {
+        idle += Duration::from_millis(20);
+        let time = (CLOCK.get() - began + idle).as_micros() as u64;
+        let input = input(time, cluster.epoch as usize, calls.iter().copied());
+        cluster.run(&Input { log_room, ..input });
+        (CLOCK.get() - began + idle, RUNS.take().len())
+    };
+    let (mut time, _) = run(Some(10_000), &[set("emit huge", "1")]);
+    while time < Duration::from_secs(60) {
+        run(Some(10_000), &[set("emit", "1")]);
+        let epochs = Vec::from_iter((0..25).map(|_| run(Some(10_000), &[])));
+        assert_eq!(epochs.iter().map(|(_, ran)| ran).sum::<usize>(), 1, "the small timer runs");
+        time = epochs[24].0;
+    }
+    let wasted = CLOCK.get() - began;
+    assert!(wasted < time / 5, "it ran for {wasted:?} of {time:?}");
+    let mut with_room = (0..).map(|_| run(None, &[]));
+    let (at, ran) = with_room.find(|(at, ran)| *ran > 0 || *at > time * 2).unwrap();
+    assert!(ran == 1 && at < time + Duration::from_secs(12), "{at:?}, after {time:?}");
 }
 
 #[test]

@@ -7,7 +7,8 @@
 //! queue. If every epoch took the oldest, a few such timers would keep all others from running. So the
 //! first one begins a [`Sweep`], in which each epoch goes on where the one before stopped, and every
 //! timer gets one try. A sweep through very many is slow, so half of each epoch's quota then goes to the
-//! timers that have only just fallen due.
+//! timers that have only just fallen due. A sweep whose runs were slow rests before it ends. It then starts only
+//! newer timers, so that runs in vain take little of the worker's time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,11 +33,16 @@ impl Spent {
 }
 
 /// One pass through a queue in which a timer was shed.
+#[derive(Default)]
 struct Sweep {
     /// The [`TimerRef`] of the last timer that it started, or nothing.
     last: Vec<u8>,
-    /// The time at which it began. It ends once it has started every timer that was due by then.
+    /// The time at which it began.
     until: u64,
+    /// How long its shed timers have run.
+    wasted: Duration,
+    /// The end of its rest, once it has started every timer that was due when it began.
+    ends: Option<u64>,
 }
 
 #[derive(Default)]
@@ -71,11 +77,16 @@ impl Quotas {
     }
 
     /// Takes the last timer that an epoch started from a queue, if it found any.
-    pub(super) fn advance(&mut self, queue: QueueId, last: Option<Vec<u8>>) {
+    pub(super) fn advance(&mut self, queue: QueueId, last: Option<Vec<u8>>, time: u64) {
         let Some(sweep) = self.sweeps.get_mut(&queue) else { return };
-        match last.filter(|last| TimerRef(last).due() <= sweep.until) {
-            Some(last) => sweep.last = last,
-            None => drop(self.sweeps.remove(&queue)),
+        if last.as_ref().is_none_or(|last| TimerRef(last).due() > sweep.until) {
+            let rest = (sweep.wasted * TUNING.timers.rest_factor).min(TUNING.timers.max_rest);
+            if time >= *sweep.ends.get_or_insert(time + rest.as_micros() as u64) {
+                return drop(self.sweeps.remove(&queue));
+            }
+        }
+        if let Some(last) = last {
+            sweep.last = last;
         }
     }
 
@@ -95,7 +106,8 @@ impl Quotas {
             past.0 = past.0.mul_f64(TUNING.timers.kept) + (run + TUNING.timers.overhead) * attempts;
             past.1 = past.1 * TUNING.timers.kept + f64::from(finished + shed);
             if shed > 0 || on_reserve.contains(&function) {
-                self.sweeps.entry(queue).or_insert(Sweep { last: Vec::new(), until: time });
+                let new = Sweep { until: time, ..Sweep::default() };
+                self.sweeps.entry(queue).or_insert(new).wasted += run * shed;
                 self.recent.entry(queue).or_insert_with(|| start_of(time + 1));
             }
         }

@@ -365,7 +365,7 @@ impl<'a> Due<'a> {
             }
             if quota > 0 {
                 let (last, _) = take(quotas.resume_after(queue), recent, left);
-                quotas.advance(queue, last);
+                quotas.advance(queue, last, self.time);
             }
             budget = budget.saturating_sub(cost * (chosen.len() - before) as u32);
         }

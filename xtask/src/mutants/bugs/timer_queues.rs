@@ -17,7 +17,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a sweep never returns to the timers that it has passed",
-        edits: &[("engine/src/epoch/timer_quota.rs", "drop(self.sweeps.remove(&queue))", "{}")],
+        edits: &[("engine/src/epoch/timer_quota.rs", "drop(self.sweeps.remove(&queue))", "()")],
+    },
+    Mutant {
+        bug: "a slow timer that is shed runs in vain in most epochs",
+        edits: &[("engine/src/epoch/timer_quota.rs", ".wasted += run * shed", ".wasted *= shed")],
     },
     Mutant {
         bug: "a function that runs only at its entity's owner gets the time while that stands still",
