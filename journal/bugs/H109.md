@@ -13,4 +13,4 @@ We ran the first case again. Without the fix the first such kill stopped commits
 
 **Cost.** One more write to memory for each truncation.
 
-**Limits.** A replica that starts removes its note, and at once makes a new one. By reading, a kill between those two calls leaves it without a note, as [a reboot](K27.md) does.
+A kill while it starts had the same effect ([H450](H450.md)).

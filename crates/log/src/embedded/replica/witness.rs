@@ -55,11 +55,17 @@ impl Witness {
         is_whole
     }
 
-    /// Begins to take notes, for a replica that is known to lack nothing.
+    /// Begins to take notes, for a replica that is known to lack nothing. An earlier note stays until the
+    /// first one replaces it, since a replica that is killed without one waits for both peers.
     pub(super) fn begin(&mut self, promises: Promises) {
-        self.resign();
-        self.file = File::options().write(true).create_new(true).mode(0o600).open(&self.path).ok();
+        let draft = self.path.with_extension("draft");
+        fs::remove_file(&draft).ok();
+        self.file = File::options().write(true).create_new(true).mode(0o600).open(&draft).ok();
         self.note(promises);
+        if self.file.is_none() || fs::rename(&draft, &self.path).is_err() {
+            fs::remove_file(&draft).ok();
+            self.resign();
+        }
     }
 
     /// Returns false, and takes no more notes, if the disk has forgotten who holds a seat.
@@ -89,4 +95,20 @@ impl Witness {
         self.file = None;
         fs::remove_file(&self.path).ok();
     }
+}
+
+#[test]
+fn a_replica_that_starts_has_its_note_at_every_moment() {
+    let dir = tempfile::tempdir().unwrap();
+    let (witness, path) = (|| Witness::new(dir.path(), 1), witness_path(dir.path()));
+    witness().begin((None, None));
+    // Without shared memory there are no notes.
+    let note = fs::read(&path).ok();
+    let was_always_there = std::thread::scope(|scope| {
+        let starts = scope.spawn(|| (0..2000).for_each(|_| _ = witness().confirms((None, None))));
+        let mut looks = (0..).take_while(|_| !starts.is_finished());
+        looks.all(|_: u64| fs::read(&path).ok() == note)
+    });
+    witness().resign();
+    assert!(was_always_there);
 }
