@@ -410,12 +410,18 @@ impl ControlLog {
     /// For each partition of a topic, an offset that it is known to have reached. It is empty if the
     /// topic is already known to have been replaced.
     pub fn topic_reach(&self, topic: &str) -> Vec<u64> {
-        let (mut ends, record) = (self.topic_ends(topic).to_vec(), self.topics().get(topic));
-        if ends.contains(&WENT_BACK) || record.is_some_and(|it| it.loss == Some(Loss::Replaced)) {
+        if self.is_topic_replaced(topic) {
             return Vec::new();
         }
-        raise(&mut ends, record.map_or(&[], |it| &it.ends));
+        let mut ends = self.topic_ends(topic).to_vec();
+        raise(&mut ends, self.topics().get(topic).map_or(&[], |it| &it.ends));
         ends
+    }
+
+    /// Whether a worker's report or the topic's record says so. New events may then have the offsets of old ones.
+    pub fn is_topic_replaced(&self, topic: &str) -> bool {
+        self.topic_ends(topic).contains(&WENT_BACK)
+            || self.topics().get(topic).is_some_and(|it| it.loss == Some(Loss::Replaced))
     }
 
     pub fn topics(&self) -> &TopicLedger {

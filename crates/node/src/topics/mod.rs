@@ -128,9 +128,60 @@ impl Topic<'_> {
     /// `accepted` must come from the ledger.
     async fn trim(self, accepted: &TopicRecord) -> Result<(), LogError> {
         let (topics, firsts) = (self.log.topics(), accepted.starts.iter().map(|(first, _)| *first));
-        if topics.incarnation(self.name).await? != Some(accepted.incarnation) {
+        // Workers append to an older copy as soon as a cut has their report of it. The record learns of it later.
+        if topics.incarnation(self.name).await? != Some(accepted.incarnation)
+            || self.control.borrow().is_topic_replaced(self.name)
+        {
             return Err(LogError::Unavailable("the topic is being replaced".into()));
         }
         topics.trim(self.name, &Vec::from_iter(firsts)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_cluster::{Checkpoint, RestorePoint, View};
+    use epochwright_engine::{Placement, Secret};
+    use epochwright_log::Message;
+    use epochwright_log::embedded::Server;
+
+    use super::*;
+
+    /// Its only cut reports this end of the topic `sales`.
+    fn control_log(end: Offset) -> watch::Receiver<ControlLog> {
+        let view = View {
+            number: 1,
+            members: Vec::new(),
+            placement: Placement::even(1, 1),
+            secret: Secret::PUBLIC,
+            standbys: Vec::new(),
+            follows_outage: false,
+            teams: Vec::new(),
+            second_standbys: Vec::new(),
+            first_owners: Vec::new(),
+        };
+        let point = RestorePoint::new(&Checkpoint { epoch: 5, view }, 0, Default::default());
+        let ControlRecord::Cut(mut cut) = point.first_record(1) else { unreachable!() };
+        cut.events.ends.insert("sales".into(), vec![end]);
+        let mut control = ControlLog::default();
+        assert!(control.accept(0, &ControlRecord::Cut(cut)));
+        watch::channel(control).1
+    }
+
+    #[tokio::test]
+    async fn an_older_copy_is_not_trimmed_once_a_worker_has_reported_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let server = Server::start("127.0.0.1:0", dir.path(), 1).await.unwrap();
+        let log = &*epochwright_log::connect(&server.address()).await.unwrap();
+        let event = Message { group: 0, value: "new".into() };
+        log.topics().publish("sales", &vec![event; 3]).await.unwrap();
+        let incarnation = log.topics().incarnation("sales").await.unwrap().unwrap();
+        let record = TopicRecord::new(incarnation, std::slice::from_ref(&(2..3)));
+        for (reported, start) in [(Offset::MAX, 0), (3, 2)] {
+            let topic = Topic { log, control: &control_log(reported), name: "sales" };
+            let trimmed = topic.trim(&record).await;
+            assert_eq!(log.topics().bounds("sales").await.unwrap()[0], start..3);
+            assert_eq!(trimmed.is_ok(), start > 0);
+        }
     }
 }
