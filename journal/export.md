@@ -17,7 +17,7 @@ We weighed these on paper, and built the last.
 That leaves two needs. The checkpoint must cover every call that has been answered, and it must stay while it is read. A [lease](deletion.md#the-purge-0806abe) in the control log does both, and backups use the same code.
 
 Stored values are not JSON, and a field that was never assigned is not stored at all. So the command is part of the application's binary, and decodes each entity as a call would, with its defaults and conversions.
-If another version wrote the checkpoint, the command first runs the check that an upgrade runs. Otherwise it would silently leave out the fields that it does not know.
+If another version wrote the checkpoint, the command refuses. At first it ran the check that an upgrade runs, but [that missed defaults](bugs/W450.md).
 
 Keys are sorted within a segment, and begin with their type. So the segments' indexes skip every block that cannot hold the type or the prefix.
 

@@ -495,17 +495,19 @@ def test_stored_keys_must_pass_a_new_constraint(tmp_path: Path) -> None:
         assert not files.declared(version("ge=0"), "--check")
 
 
-@pytest.mark.parametrize("dropped", ["type", "field"])
-def test_another_version_does_not_show_dropped_entities(tmp_path: Path, dropped: str) -> None:
+@pytest.mark.parametrize("change", ["type", "field", "default"])
+def test_another_version_shows_no_entities(tmp_path: Path, change: str) -> None:
     files, text = Files(tmp_path), source("", "7", "int", False)
+    text = text.replace("(Entity):", "(Entity):\n    limit: int = 100")
     first = files.make(text)
-    afresh = {
+    changed = {
         "type": text + "__dropped__ = ['thing']",
         "field": text.replace("Thing(Entity", "Thing(Entity, dropped=['it']"),
+        "default": text.replace("= 100", "= 200"),
     }
     with up(first, files.data) as cluster, Client(cluster.gateways) as client:
         client.entity("thing", "a").write()
-        assert not files.upgrade(afresh[dropped])
+        assert not files.upgrade(changed[change])
         export = run("export", first, "--entity", "thing", "--dir", files.data)
         assert "with the version that the workers run" in export.stderr
 

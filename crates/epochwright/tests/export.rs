@@ -203,7 +203,7 @@ mod awkward {
 #[test]
 fn whatever_commits_is_exported_and_passes_an_upgrade_to_the_same_types() {
     let check = || {
-        let cluster = filled(application!(awkward::Shelf));
+        let mut cluster = filled(application!(awkward::Shelf));
         let partition = cluster.engines[0].partitions().next().unwrap();
         let application = Arc::new(application!(awkward::Shelf));
         let (exporter, mut line) =
@@ -213,7 +213,11 @@ fn whatever_commits_is_exported_and_passes_an_upgrade_to_the_same_types() {
         assert_eq!(line.matches("NaN").count(), 1023);
         assert!(line.ends_with(r#""tagged":{"kind":"Tagged","spare":0},"binary":7}}"#));
         let history = SchemaHistory::default().with(&*application);
-        SchemaCheck::new(application, &history).check_partition(partition).unwrap();
+        let check = SchemaCheck::new(application, &history);
+        let changes = cluster.engines[0].checkpoint(cluster.epoch);
+        let stored = Vec::from_iter(changes.iter().flat_map(|(_, it)| it.to_vec()));
+        assert!(stored.iter().any(|(key, _)| SchemaCheck::KINDS.contains(&key[0])));
+        stored.iter().for_each(|(key, value)| check.check(key, value.as_ref().unwrap()).unwrap());
     };
     let thread = std::thread::Builder::new().stack_size(Engine::DECODER_STACK_BYTES);
     thread.spawn(check).unwrap().join().unwrap();

@@ -32,8 +32,8 @@ use crate::run::Catalog;
 use crate::run::erasure::{ERASED, ERASED_CALLS};
 use crate::state::{EntryKey, split_field_key};
 use crate::{
-    Application, Claim, EventRecord, FieldId, FieldSchema, FunctionId, Named, Partition,
-    SchemaHistory, Secret, Shape, TypeSchema,
+    Application, Claim, EventRecord, FieldId, FieldSchema, FunctionId, Named, SchemaHistory,
+    Secret, Shape, TypeSchema,
 };
 
 /// A stored value that would be lost, be taken for something else, or not fit its field.
@@ -53,9 +53,6 @@ pub struct SchemaCheck {
     by_type: BTreeMap<TypeTag, StoredType>,
     /// The names of the types that the checkpoint's version placed in another way.
     placed_anew: BTreeSet<String>,
-    /// Whether the application is to run the timers. An export only prints them.
-    runs_timers: bool,
-    /// An export reads no index.
     indexes: Option<Converted>,
 }
 
@@ -100,40 +97,7 @@ impl SchemaCheck {
             old.and_then(|it| separator(&it.parts)) != application.place_by_prefix(name)
         }));
         let indexes = Converted::of(&*application);
-        Self { by_type: by_type.collect(), placed_anew, application, runs_timers: true, indexes }
-    }
-
-    /// For reading the type `entity` while another version is in charge. An upgrade may drop data, and
-    /// may bring dropped data back. This must find just the data that the other version has.
-    pub fn for_export(
-        application: Arc<dyn Application>,
-        history: &SchemaHistory,
-        entity: &str,
-    ) -> Result<Self, String> {
-        let ours = live_types(&*application).find(|it| it.name == entity).ok_or("no such type")?;
-        let (ours, live) = (ours.stored.clone(), history.types.iter().filter(|it| it.is_live()));
-        let mut namesakes = live.filter(|it| it.stored == ours || it.name == entity);
-        let Some(theirs) =
-            namesakes.next().filter(|it| it.stored == ours && namesakes.count() == 0)
-        else {
-            return Err(format!("the workers do not have this version's type `{entity}`"));
-        };
-        if separator(&theirs.parts) != application.place_by_prefix(entity) {
-            return Err(format!("the two versions give `{entity}` different `place_by_prefix`"));
-        }
-        let mut check =
-            Self { runs_timers: false, indexes: None, ..Self::new(application, history) };
-        let stored = check.by_type.get_mut(&Catalog::tag(&ours)).expect("it is in the history");
-        for old in fields(&theirs.parts) {
-            for id in old.ids() {
-                let reader = &mut stored.fields.get_mut(&id).expect("it is in the history").reader;
-                if reader.as_ref().is_ok_and(|it| it.is_some() != old.is_live()) {
-                    let name = &old.name;
-                    *reader = Err(format!("only one of the two versions has dropped `{name}`"));
-                }
-            }
-        }
-        Ok(check)
+        Self { by_type: by_type.collect(), placed_anew, application, indexes }
     }
 
     /// Checks one live entry of a snapshot. A malformed key is left for the load to find.
@@ -164,19 +128,6 @@ impl SchemaCheck {
                        `place_by_prefix` later ones could overtake it. Let the old version publish \
                        this type's events, and keep it from emitting more until the upgrade is over";
         Err(Unreadable { entity: entity.into(), key: key.into(), problem: problem.into() })
-    }
-
-    /// Checks what a partition holds in memory.
-    pub fn check_partition(&self, partition: &Partition) -> Result<(), Unreadable> {
-        partition.rows().try_for_each(|(key, row)| {
-            self.check_small_fields(&key, &row.small)?;
-            for (id, large) in row.large_fields() {
-                large.value().map_or(Ok(()), |value| self.check_field(&key, *id, &value))?;
-            }
-            row.maps().trees().try_for_each(|(id, tree)| {
-                tree.iter().try_for_each(|(entry, value)| self.check_entry(&key, id, entry, value))
-            })
-        })
     }
 
     fn check_small_fields(&self, key: &EntityKey, small: &[u8]) -> Result<(), Unreadable> {
@@ -252,7 +203,7 @@ impl SchemaCheck {
         let reader =
             target.reader.as_ref().map_err(|it| format!("its timer calls a type, and {it}"))?;
         // Whoever drops a type gives up its timers on purpose.
-        let Some(entity) = reader.as_ref().filter(|_| self.runs_timers) else { return Ok(()) };
+        let Some(entity) = reader else { return Ok(()) };
         let (function, arguments) = (timer.function, timer.json());
         let Some(found) = target.functions.get(function) else {
             return Err(format!(

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Lease, Purpose};
-use epochwright_engine::{Application, Exporter, PartitionId, Position, SchemaCheck, version_hash};
+use epochwright_engine::{Application, Exporter, PartitionId, Position, version_hash};
 use epochwright_log::{Log, Stream};
 use epochwright_snapshot::{CheckpointReader, Error, Snapshots, StoreAddress, TokioSpawner};
 use hyper::StatusCode;
@@ -87,18 +87,16 @@ impl Browser {
                 unopened.insert(Snapshots::new(store, Arc::new(TokioSpawner), Default::default()))
             }
         };
-        let (checkpoint, history) = {
+        let (checkpoint, theirs) = {
             let control = control.borrow();
-            (control.checkpoint().cloned(), control.schema().clone())
+            (control.checkpoint().cloned(), control.schema().last_version())
         };
         let checkpoint = checkpoint.ok_or_else(|| unavailable("there is no checkpoint yet"))?;
-        // As for an export, another version must find just the data that the workers have.
-        let version = version_hash(self.application.version());
-        let check = history.last_version().filter(|theirs| *theirs != version);
-        let check =
-            check.map(|_| SchemaCheck::for_export(Arc::clone(&self.application), &history, entity));
-        let check = check.transpose().map_err(unavailable)?;
-        read_page(snapshots, &checkpoint, exporter, check, query).await.map_err(unavailable)
+        // As in an export, it would show its own defaults.
+        if theirs.is_some_and(|it| it != version_hash(self.application.version())) {
+            return Err(unavailable("this gateway lacks the version that the workers run"));
+        }
+        read_page(snapshots, &checkpoint, exporter, query).await.map_err(unavailable)
     }
 
     /// Has the workers take a checkpoint with every transaction that has been answered so far. If this
@@ -154,7 +152,6 @@ async fn read_page(
     snapshots: &Snapshots,
     checkpoint: &Checkpoint,
     exporter: Exporter,
-    check: Option<SchemaCheck>,
     query: Query,
 ) -> Result<Vec<u8>, Error> {
     let reader = snapshots.reader(checkpoint).await?;
@@ -174,12 +171,6 @@ async fn read_page(
     let Position { epoch, rank } = Position::after(checkpoint.epoch);
     let next = json!(next.map(|(partition, key)| format!("{partition}:{key}")));
     let encode = move || {
-        if let Some(check) = check {
-            partitions
-                .iter()
-                .try_for_each(|it| check.check_partition(it))
-                .map_err(Error::Unreadable)?;
-        }
         let mut page =
             format!(r#"{{"position":[{epoch},{rank}],"next":{next},"entities":["#).into_bytes();
         let entities =

@@ -14,7 +14,7 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use epochwright_cluster::version_hash;
-use epochwright_engine::{Application, Exporter, Partition, PartitionId, SchemaCheck};
+use epochwright_engine::{Application, Exporter, Partition, PartitionId};
 use epochwright_snapshot::{Error, Snapshots};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,8 +23,6 @@ use tokio::task::spawn_blocking;
 
 use crate::remote::{ClusterArgs, Pinned, position_line, with_retries};
 use crate::tuning::TUNING;
-
-const OTHER_VERSION: &str = "run `export` with the version that the workers run";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -52,8 +50,6 @@ struct Export {
     /// A member with which each line begins.
     label: Option<String>,
     with_timers: bool,
-    /// Only if another version wrote the state. This one might then miss data silently.
-    check: Option<SchemaCheck>,
 }
 
 pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Result<()> {
@@ -79,21 +75,17 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
         let snapshots = cluster.snapshots().await?;
         let pinned = cluster.pin_checkpoint().await?;
         let version = pinned.control.last_cut().map(|cut| cut.application);
-        let is_foreign = version != Some(version_hash(application.version()));
         let written = async {
+            // Any other would print its own defaults, and what its own conversions make.
+            ensure!(
+                version == Some(version_hash(application.version())),
+                "run `export` with the version that the workers run"
+            );
             let mut lost = Vec::new();
             for (index, (entity, exporter)) in args.entity.iter().zip(exporters).enumerate() {
-                let check = is_foreign.then(|| {
-                    SchemaCheck::for_export(
-                        Arc::clone(&application),
-                        pinned.control.schema(),
-                        entity,
-                    )
-                });
-                let check = check.transpose().map_err(anyhow::Error::msg).context(OTHER_VERSION)?;
                 let label = names_types
                     .then(|| format!(r#""entity":{},"#, serde_json::Value::from(&**entity)));
-                let export = Export { exporter, label, with_timers: args.timers, check };
+                let export = Export { exporter, label, with_timers: args.timers };
                 let out: &mut dyn Write = match tables.get_mut(index) {
                     Some((_, lines)) => lines,
                     None => &mut output.writer,
@@ -187,9 +179,6 @@ impl Export {
 
     /// Returns the number of entities, and their lines.
     fn encode(&self, partition: &Partition) -> anyhow::Result<(usize, Vec<u8>)> {
-        if let Some(check) = &self.check {
-            check.check_partition(partition).context(OTHER_VERSION)?;
-        }
         let (mut entities, mut lines) = (Exporter::entities(partition, usize::MAX), Vec::new());
         entities.retain(|entity| self.with_timers || entity.exists());
         for entity in &entities {

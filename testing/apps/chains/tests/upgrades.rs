@@ -165,7 +165,6 @@ fn a_type_that_has_data_keeps_its_placement() {
     let by_dash = || version!(Purse(place_by_prefix = "-") { funds: u64 });
     let mut cluster = Cluster::new(first(), "7");
     cluster.refuse(by_dash(), "`purse/ada`: it was stored with no `place_by_prefix`");
-    assert!(cluster.check_export(by_dash()).unwrap_err().contains("different `place_by_prefix`"));
     // A type that starts anew may be placed in any way, and going back finds the old data.
     assert_eq!(cluster.upgrade(by_dash().dropped(["purse"])).get(), "0");
     let back = version!(Purse(stored_as = "purse", place_by_prefix = "-") { funds: u64 });
@@ -176,8 +175,6 @@ fn a_type_that_has_data_keeps_its_placement() {
     cluster.refuse(first(), was);
     cluster.refuse(version!(Purse(place_by_prefix = ":") { funds: u64 }), was);
     cluster.refuse(version!(Wallet(stored_as = "purse") { funds: u64 }), was);
-    assert!(cluster.check_export(first()).is_err());
-    assert_eq!(cluster.check_export(by_dash()), Ok(()));
     let renamed = version!(Wallet(stored_as = "purse", place_by_prefix = "-") { funds: u64 });
     assert_eq!(cluster.upgrade(renamed).get(), "7");
 }
@@ -561,31 +558,6 @@ fn the_timers_of_a_dropped_type_call_nothing() {
     assert!(is_charged_by(timer_version!(Trial() calls Wallet)));
     assert!(!is_charged_by(timer_version!(Trial() calls Wallet).dropped(["trial"])));
     assert!(!is_charged_by(timer_version!(Trial() calls Purse).dropped(["wallet"])));
-}
-
-impl Cluster {
-    fn check_export(&self, exporter: Application) -> Result<(), String> {
-        let entity = epochwright_engine::Application::functions(&exporter)[0].entity.clone();
-        let check = SchemaCheck::for_export(Arc::new(exporter), &self.history, &entity)?;
-        let checked = self.stored.iter().try_for_each(|(key, value)| check.check(key, value));
-        checked.map_err(|error| error.to_string())
-    }
-}
-
-#[test]
-fn another_version_exports_only_the_data_that_the_workers_have() {
-    let without_type = || first().dropped(["purse"]);
-    let without_field = || version!(Purse(dropped = ["funds"]) { funds: u64 });
-    let mut cluster = Cluster::new(first(), "7");
-    assert_eq!(cluster.check_export(first().with_version("2")), Ok(()));
-    assert!(cluster.check_export(version!(Purse() { funds: i64 })).is_err());
-    assert!(cluster.check_export(without_type()).is_err());
-    assert!(cluster.check_export(without_field()).is_err());
-    assert!(cluster.check_export(version!(Wallet() { funds: u64 }).dropped(["purse"])).is_err());
-    assert!(cluster.upgrade(without_field()).check_export(first()).is_err());
-    assert!(cluster.upgrade(without_type()).check_export(first()).is_err());
-    cluster.upgrade(first()).upgrade(version!(Wallet(stored_as = "purse") { funds: u64 }));
-    assert_eq!(cluster.check_export(first()), Ok(()));
 }
 
 #[test]
@@ -1393,12 +1365,11 @@ macro_rules! ringing {
 }
 
 #[test]
-fn a_pending_timer_needs_its_function_but_not_to_be_exported() {
+fn a_pending_timer_needs_its_function() {
     let mut cluster = Cluster::new(ringing!(ring(u32), "1"), "300");
     cluster.refuse(ringing!(chime(u32), "2"), "calls `purse.ring`, which this version lacks");
     cluster.refuse(ringing!(ring(String), "2"), "for `purse.ring` no longer fit");
     cluster.refuse(ringing!(ring(u8), "2"), "for `purse.ring` no longer fit");
-    assert_eq!(cluster.check_export(ringing!(chime(u32), "2")), Ok(()));
     cluster.upgrade(ringing!(ring(u16, _note), "2"));
 
     let mut input = Input { shards: vec![Vec::new()], ..Input::default() };

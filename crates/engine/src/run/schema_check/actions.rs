@@ -47,7 +47,7 @@ impl StoredType {
 impl SchemaCheck {
     /// Names the entity that started the action, since its queue means nothing to a user.
     pub(super) fn check_action(&self, queue: &EntityKey, stored: &[u8]) -> Result<(), Unreadable> {
-        let (Some(queues), true) = (self.by_type.get(&queue.tag()), self.runs_timers) else {
+        let Some(queues) = self.by_type.get(&queue.tag()) else {
             return Ok(());
         };
         let record = Record::decode(stored);

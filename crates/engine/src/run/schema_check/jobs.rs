@@ -13,7 +13,7 @@ impl SchemaCheck {
     pub(super) fn check_job(&self, id: &str, stored: &[u8]) -> Result<(), Unreadable> {
         let record: Record = serde_json::from_slice(stored).expect("an engine stored this job");
         let starter = self.by_type.get(&Catalog::tag(&record.entity));
-        let Some(starter) = starter.filter(|_| self.runs_timers) else { return Ok(()) };
+        let Some(starter) = starter else { return Ok(()) };
         self.check_started(&record, starter).map_err(|problem| Unreadable {
             entity: starter.name.clone(),
             key: record.key.clone(),
