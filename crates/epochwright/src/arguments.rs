@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use epochwright_api::canonical::Canonicalizer;
 use epochwright_api::sets::SortedSets;
-use epochwright_api::tokens::{flattened_keys, ordered_keys};
+use epochwright_api::tokens::{Token, flattened_keys, ordered_keys, walk};
 use epochwright_engine::Stop;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,38 @@ pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Bo
     Err("it would be read as another value".into())
 }
 
+/// The [canonical](epochwright_api::canonical) form is that of an object, so a value is put in one.
+#[derive(Deserialize)]
+struct Object<Read> {
+    it: Read,
+}
+
+/// That object as a client sends it, and as a gateway passes it on.
+fn sent_and_canonical(json: &[u8]) -> Option<(String, String)> {
+    let mut canonical = String::new();
+    let object = format!(r#"{{"it":{}}}"#, String::from_utf8_lossy(json));
+    Canonicalizer::default().write(&object, &mut canonical).ok().map(|()| (object, canonical))
+}
+
+fn read_object<Read: DeserializeOwned>(text: &str) -> Option<Read> {
+    serde_json::from_str(text).ok().map(|Object { it }| it)
+}
+
+/// Whether a float is read as an integer once a gateway has written `2.0` as `2`, as in an untagged enum.
+#[cold]
+fn loses_float_at_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
+    value: &T,
+    json: &[u8],
+) -> bool {
+    let floats = |value: &T| {
+        let mut count = 0;
+        _ = walk(&value, |token| count += usize::from(matches!(token, Token::Float(..))));
+        count
+    };
+    let got = sent_and_canonical(json).and_then(|(_, it)| read_object::<Read>(&it));
+    got.is_some_and(|got| floats(got.borrow()) < floats(value))
+}
+
 /// Whether the [canonical](epochwright_api::canonical) form of `json` gives its maps another order.
 #[cold]
 fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
@@ -62,27 +94,20 @@ fn is_sorted_by_gateway<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T
     is_same: fn(&T, &T) -> bool,
     json: &[u8],
 ) -> bool {
-    #[derive(Deserialize)]
-    struct Object<Read> {
-        it: Read,
-    }
     let (ordered, mut flattened) = (ordered_keys(value), flattened_keys(value));
     flattened.retain(|_, keys| !keys.is_sorted());
     if !proof.has_ordered_maps && ordered.is_empty() && flattened.is_empty() {
         return false;
     }
-    let mut canonical = String::new();
-    let object = format!(r#"{{"it":{}}}"#, String::from_utf8_lossy(json));
-    let read = |text: &str| serde_json::from_str(text).ok().map(|Object::<Read> { it }| it);
-    let written = Canonicalizer::default().write(&object, &mut canonical);
-    let Some(got) = written.ok().and_then(|_| read(&canonical)) else { return false };
+    let Some((object, canonical)) = sent_and_canonical(json) else { return false };
+    let Some(got) = read_object::<Read>(&canonical) else { return false };
     // That form also spells numbers in its own way, which leaves them equal.
     proof.has_ordered_maps
         && !is_same(value, got.borrow())
         && digest_of_order(value) != digest_of_order(got.borrow())
         || ordered != ordered_keys(got.borrow())
         || has_ordered_one(flattened, &object, &canonical, |text| {
-            read(text).map(|it| flattened_keys(it.borrow())).unwrap_or_default()
+            read_object::<Read>(text).map(|it| flattened_keys(it.borrow())).unwrap_or_default()
         })
 }
 
@@ -167,6 +192,16 @@ impl Arguments {
             if serde_json::from_slice::<Read>(json).is_ok() {
                 self.change = Some(message);
             }
+        } else if !proof.passes
+            && proof.has_special_numbers
+            // That leaves out a `serde_json::Value`, which takes either for the same number.
+            && proof.is_fully_declared
+            && Frame::if_running(|_| ()).is_none()
+            && loses_float_at_gateway::<T, Read>(value, json)
+        {
+            self.change = Some(format!(
+                "a whole float would arrive as an integer in the argument {label} give its enum tags"
+            ));
         }
     }
 

@@ -128,6 +128,39 @@ fn no_topic_gets_the_json_of_another_value() {
     assert!(emitted.is_err(), "it was emitted");
 }
 
+#[test]
+fn a_client_does_not_send_a_whole_float_that_would_arrive_as_another_variant() {
+    #[value]
+    #[serde(untagged)]
+    pub enum Discount {
+        Cents(u32),
+        Factor(f64),
+    }
+
+    #[entity]
+    pub struct Till;
+
+    #[functions]
+    impl Till {
+        pub fn is_factor(&self, discount: Discount, _rate: f64) -> bool {
+            matches!(discount, Discount::Factor(_))
+        }
+
+        pub fn ask(&self) -> Result<bool> {
+            self.entity::<Till>("other").is_factor(Discount::Factor(2.0), 1.0)
+        }
+    }
+
+    let kit = Kit::new(application!(Till));
+    let till = || kit.entity::<Till>("a");
+    assert_eq!(till().is_factor(Discount::Cents(2), -0.0), Ok(false));
+    assert_eq!(till().is_factor(Discount::Factor(2.5), 1.5e300), Ok(true));
+    assert_eq!(till().ask(), Ok(true));
+    let send = std::panic::AssertUnwindSafe(|| till().is_factor(Discount::Factor(2.0), 1.0));
+    let refusal = std::panic::catch_unwind(send).unwrap_err().downcast::<String>().unwrap();
+    assert!(refusal.contains("would arrive as an integer"), "{refusal}");
+}
+
 #[cfg(feature = "indexmap")]
 #[tokio::test]
 async fn a_client_does_not_send_a_map_that_a_gateway_would_sort() {
