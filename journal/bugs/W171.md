@@ -23,5 +23,8 @@ A function that rightly changed a cached result must now copy it.
 **Test.** `test_a_change_to_a_result_that_the_call_has_cached_aborts` in `python/tests/test_module_state.py`.
 Two cases in `test_caches.py` change a cached list to show that runs are kept apart. They now do so without the kit's other processes, which would refuse that.
 
-**Still open.** Inside such a result, state in C, as that of a hash, a `StringIO` or an XML element, is not compared. A global's guard is tied to its address for good, which does not suit an object that ends with its run.
-Nor are a library's objects compared, or what a conversion or a validator caches outside a function's own code.
+**A stricter rule.** State in C, as that of a hash, a `StringIO` or an XML element, was not compared. A global's guard is tied to its address for good, which does not suit an object that ends with its run.
+So a function now aborts if it caches such an object, or an array that cannot be copied. `test_a_call_cannot_cache_what_cannot_be_checked` failed before, in all five cases.
+
+**Still open** for a library's own objects, as in [K11](K11.md), and for what a conversion or a validator caches outside a function's own code.
+Refusing a library's object would send its author to a global, where it is not watched either. The change would then outlive an abort, where now every call finds a fresh object.

@@ -47,6 +47,7 @@ class Keeper:
         self.costs = Counter[str]()
         #: Why the last function that was refused had to abort.
         self.last_problem: str | None = None
+        self.has_begun = False
 
     def keep(self, changed: list[int]) -> None:
         """Takes the present state as loaded, after an import."""
@@ -84,15 +85,22 @@ class Keeper:
     def check_results(self, results: Results) -> str | None:
         """Returns why the function must abort, unless these are as they were computed."""
         changed = next((it.name for it in results.saved if _has_changed(it)), None)
+        unchecked = [*results.search.unguarded, *results.search.odd_arrays]
         # The search is a cycle, and the results' finalizers must not wait for a collection.
         results.saved.clear()
         results.search.forget()
-        if changed is None:
+        if unchecked:
+            self.last_problem = (
+                f"`{unchecked[0]}` has cached an object that cannot be checked for changes, such "
+                "as a hash, a `StringIO` or an XML element. Cache its text or plain data instead"
+            )
+        elif changed is not None:
+            self.last_problem = (
+                f"a function may not change `{changed}`, which is a cached result. Keep what "
+                "changes in a field, or change a `copy.deepcopy` of the result"
+            )
+        else:
             return None
-        self.last_problem = (
-            f"a function may not change `{changed}`, which is a cached result. Keep what changes "
-            "in a field, or change a `copy.deepcopy` of the result"
-        )
         return self.last_problem
 
     def _watch(self, saved: Saved) -> None:
@@ -112,11 +120,12 @@ def keeper() -> Keeper:
 
 
 def keep_as_loaded() -> None:
-    """From now on, a function aborts if it changes the application's modules."""
+    """From now on, a function aborts if it changes the application's modules, or adds one."""
     # Collections would take a third of the time, and find nothing.
     was_collecting = gc.isenabled()
     gc.disable()
     _native.keep_modules(keeper())
+    keeper().has_begun = True
     if was_collecting:
         gc.enable()
 
@@ -134,7 +143,7 @@ def obstacle() -> str | None:
             f"`{name}` holds an array that cannot be checked for changes. Make that read-only, as "
             "with `array.flags.writeable = False`"
         )
-    for name in keeper().search.closed_collections:
+    for name in keeper().search.unguarded:
         return (
             f"`{name}` holds a collection that cannot be checked for changes, such as an XML "
             "element. Keep its text or plain data there instead, or make it where it is used"

@@ -99,8 +99,17 @@ class _SharedIterator:
 
 
 @functools.cache
-def _guard_methods(kind: type) -> bool:
-    """Lets no function use a global of this class, unless its state can be saved."""
+def _closed_methods(kind: type) -> dict[str, Any]:
+    """The methods of one of Python's classes whose state cannot be saved."""
+    if not _is_pythons(kind) or _package(kind) in _OPEN:
+        return {}
+    methods = {name: it for name, it in vars(kind).items() if name[0] != "_" and name != "copy"}
+    return {name: it for name, it in methods.items() if type(it) is types.MethodDescriptorType}
+
+
+@functools.cache
+def _guard_methods(kind: type) -> None:
+    """Lets no function use a global of this class."""
 
     def guarded(original: Any) -> Callable[..., Any]:
         def call(instance: object, /, *args: Any, **kwargs: Any) -> Any:
@@ -111,13 +120,8 @@ def _guard_methods(kind: type) -> bool:
 
         return call
 
-    if not _is_pythons(kind) or _package(kind) in _OPEN:
-        return False
-    methods = {name: it for name, it in vars(kind).items() if name[0] != "_" and name != "copy"}
-    methods = {name: it for name, it in methods.items() if type(it) is types.MethodDescriptorType}
-    for name, method in methods.items():
+    for name, method in _closed_methods(kind).items():
         _native.set_class_attribute(kind, name, guarded(method))
-    return bool(methods)
 
 
 class Search:
@@ -135,8 +139,8 @@ class Search:
         self._locals: list[tuple[_thread._local, str]] = []
         #: The names of those that can be written, but not saved.
         self.odd_arrays: list[str] = []
-        #: The names of those whose items are out of sight in C, and can be set without a method.
-        self.closed_collections: list[str] = []
+        #: The names of those whose state is out of sight in C, and that no guard protects.
+        self.unguarded: list[str] = []
 
     def has_seen(self, part: object) -> bool:
         return id(part) in self._seen
@@ -252,17 +256,14 @@ class Search:
         is_frozen |= _pydantic.is_model(kind) and kind.model_config.get("frozen", False)
         members = [*member_names(kind), "__pydantic_private__"] if is_frozen else []
         is_holder = issubclass(kind, tuple | frozenset)
-        closed_bases = self._close(kind)
-        is_closed = bool(closed_bases)
+        closed_bases = [*filter(_closed_methods, kind.__mro__)]
 
         def look(instance: Any, name: str) -> Iterable[Any] | None:
             if is_frozen and self._is_in_row:
                 others = vars(instance).values() if kind.__dictoffset__ else ()
                 return [*(getattr(instance, it, None) for it in members), *others]
-            if is_closed:
-                _closed[id(instance)] = name
-            if any("__setitem__" in vars(it) for it in closed_bases):
-                self.closed_collections.append(name)
+            if closed_bases:
+                self._close(instance, name, closed_bases)
             if container:
                 self._save(container(instance, name))
             if isinstance(instance, enum.Enum):
@@ -271,11 +272,15 @@ class Search:
                 self._save(SavedSlots(instance, name, slots))
             return gc.get_referents(instance) if is_holder else None
 
-        return look if container or has_slots or is_holder or is_closed else None
+        return look if container or has_slots or is_holder or closed_bases else None
 
-    def _close(self, kind: type) -> list[type]:
-        """Returns the bases whose methods are guarded."""
-        return [it for it in kind.__mro__ if _guard_methods(it)]
+    def _close(self, instance: Any, name: str, bases: list[type]) -> None:
+        """Takes an object with state that these bases keep out of sight."""
+        _closed[id(instance)] = name
+        for base in bases:
+            _guard_methods(base)
+            if "__setitem__" in vars(base):
+                self.unguarded.append(name)
 
     def _look_at_buffer(self, instance: Any, name: str) -> None:
         """As that of a NumPy array."""
@@ -340,8 +345,8 @@ class ResultSearch(Search):
     def _guard_iterator(self, part: Any, name: str, holder: Saved | None) -> None:
         super()._guard_iterator(part, name, None)
 
-    def _close(self, kind: type) -> list[type]:
-        return []
+    def _close(self, instance: Any, name: str, bases: list[type]) -> None:
+        self.unguarded.append(name)
 
     def _look_at_cache(self, cache: _native.Cache, name: str) -> None:
         pass

@@ -22,8 +22,10 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from . import _native, _owners
+from ._ambient import NotDeterministic
 from ._bundle import Bundle, Source
 from ._files import is_foreign_folder
+from ._module_state import keeper
 from ._owners import is_installed, on_the_machine
 
 #: These are in the bundle only if loading imports them.
@@ -132,7 +134,7 @@ class Sources:
         """A module's top level may change anything, so no call should be the first to run it.
 
         This imports what methods import, and the functions that they name. It leaves out a script's
-        `main`. What it misses is imported when a call asks for it.
+        `main`. What it misses, only an action can import.
         """
         waiting: list[tuple[str, CodeType]] = []
         seen: set[str] = set()
@@ -165,6 +167,14 @@ class _Loader(SourceFileLoader):
     def __init__(self, name: str, source: Source) -> None:
         super().__init__(name, source.path)
         self._code = source.code
+
+    def create_module(self, spec: ModuleSpec) -> None:
+        """What its top level changes would stay, and only on the workers that have run it."""
+        if keeper().has_begun:
+            raise NotDeterministic(
+                f"`{spec.name}` did not load with the application, and a function may not be the "
+                "first to import it. Import it at the top of one of your modules"
+            )
 
     def get_data(self, path: str) -> bytes:
         return self._code if path == self.path else _read(path)

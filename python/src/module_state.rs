@@ -17,6 +17,8 @@ use pyo3::types::{PyDict, PyTuple};
 use crate::frame::{Frame, apart, call_apart, is_running};
 use crate::stamp::{Stamp, StampList};
 
+pyo3::import_exception!(epochwright._ambient, NotDeterministic);
+
 static KEEPER: OnceLock<Keeper> = OnceLock::new();
 /// It is never held while Python code runs.
 static STAMPS: Mutex<StampList> = Mutex::new(StampList::EMPTY);
@@ -26,7 +28,7 @@ static TURN: std::sync::Mutex<()> = std::sync::Mutex::new(());
 thread_local! {
     static HAS_TURN: Cell<bool> = const { Cell::new(false) };
     static IS_NEW_THREAD: Cell<bool> = const { Cell::new(true) };
-    /// How the running function must end, since its changes were undone for an import.
+    /// How the running function must end, since an import was refused, or its changes were undone for one.
     static STOP_FOR_IMPORT: RefCell<Option<Stop>> = const { RefCell::new(None) };
 }
 
@@ -132,7 +134,8 @@ pub(crate) fn as_loaded<T>(py: Python<'_>, run: impl FnOnce() -> T) -> (T, Optio
 }
 
 /// Like [`call_apart`], for what imports the module `args[0]`. A top level runs only once, so it does not
-/// see the changes of the function that imports it, and its own changes stay.
+/// see the changes of the function that imports it, and its own changes stay. So `_sources.py` refuses
+/// the application's own modules.
 #[pyfunction]
 #[pyo3(signature = (function, /, *args))]
 pub(crate) fn import_apart<'py>(
@@ -144,12 +147,16 @@ pub(crate) fn import_apart<'py>(
         Some(keeper) if !keeper.modules.bind(py).contains(args.get_item(0)?)? => {
             let (refusal, imported) = (keeper.undo(py), import());
             keeper.ask(py, "keep", (differing(py),));
-            // The function might have put its change back, and its next run will not import. The engine
-            // judges a call that is out of stack by such a later run.
-            if let Some(refusal) = refusal {
-                let stop = if imported.is_ok() { Stop::out_of_stack() } else { refusal };
-                STOP_FOR_IMPORT.with_borrow_mut(|it| _ = it.get_or_insert(stop));
-            }
+            let stop = match &imported {
+                Err(error) if error.is_instance_of::<NotDeterministic>(py) => {
+                    Some(Stop::abort("not_deterministic", error.value(py).to_string()))
+                }
+                Err(_) => refusal,
+                // The function might have put its change back, and its next run will not import. The engine
+                // judges a call that is out of stack by such a later run.
+                Ok(_) => refusal.map(|_| Stop::out_of_stack()),
+            };
+            STOP_FOR_IMPORT.with_borrow_mut(|it| *it = it.take().or(stop));
             imported
         }
         _ => import(),

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -115,8 +114,13 @@ def once(function):
 
     return call
 """
+LIBRARYS_PARTS = {
+    "curious": "import app\nSEEN = [*app.TABLE]",
+    "plain": "",
+    "plugins": "import later",
+}
 WITH_LIBRARY = """
-import library
+import late, library
 STOCK = library.Stock()
 @library.once
 def set_up_once(): pass
@@ -138,10 +142,11 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Run]:
     (app := folder / "app.py").write_text(Path(stateful_app.__file__).read_text() + WITH_LIBRARY)
     plugin = "import app\nSEEN = [*app.TABLE]\napp.PLUGINS[__name__] = []\n"
     (folder / "late.py").write_text(plugin)
-    for copy in "later.py", "last.py":
-        shutil.copy(folder / "late.py", folder / copy)
+    (folder / "later.py").write_text(plugin)
     (libraries := folder / "site-packages").mkdir()
-    (libraries / "library.py").write_text(LIBRARY)
+    (libraries / "library").mkdir()
+    for name, code in {"__init__": LIBRARY, **LIBRARYS_PARTS}.items():
+        (libraries / "library" / f"{name}.py").write_text(code)
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(libraries), prepend=os.pathsep)
         with up(app, folder / "data") as cluster, Client(cluster.gateways) as client:
@@ -253,20 +258,52 @@ def test_a_change_to_a_result_that_the_call_has_cached_aborts(
     assert run(show="stock()['left'], SETTINGS.stock") == "(2, {'left': 5})"
 
 
+@pytest.mark.parametrize(
+    "result",
+    [
+        "hashlib.sha256()",
+        "{'out': [io.StringIO()]}",
+        "__import__('xml.etree.ElementTree').etree.ElementTree.XML('<a/>')",
+        "queue.SimpleQueue()",
+        "ctypes.py_object(1)",
+    ],
+)
+def test_a_call_cannot_cache_what_cannot_be_checked(run: Run, result: str) -> None:
+    with pytest.raises(Aborted, match=r"^not_deterministic: `app.made\(...\)` has cached an"):
+        run(f"made({result!r})")
+
+
 def test_a_set_that_is_put_back_keeps_its_order(run: Run) -> None:
     take = "(it := NUMBERS.pop()), NUMBERS.add(it)"
     assert len({run(show=take) for _ in range(4)}) == 1
 
 
-def test_an_import_keeps_its_own_changes_and_sees_none_of_its_importers(run: Run) -> None:
+@pytest.mark.parametrize(
+    "code",
+    [
+        "lazy('later')",
+        "lazy('library.plugins')",
+        "with contextlib.suppress(BaseException): lazy('later')",
+    ],
+)
+def test_no_function_is_the_first_to_import_one_of_the_applications_modules(
+    run: Run, code: str
+) -> None:
+    for _ in range(3):
+        with pytest.raises(Aborted, match="^not_deterministic: `later` did not load with"):
+            run(code)
+    assert run(show="PLUGINS") == "{'late': []}"
+
+
+def test_an_import_sees_none_of_its_importers_changes(run: Run) -> None:
     with refused("app.PLUGINS` or `app.TABLE"):
-        run("TABLE['new'] = PLUGINS['new'] = 1; lazy('later')")
-    found = run(show="lazy('later').SEEN, PLUGINS['later'], 'new' in PLUGINS | TABLE")
-    assert found == "(['a', 'b'], [], False)"
+        run("TABLE['new'] = PLUGINS['new'] = 1; lazy('library.curious')")
+    found = run(show="lazy('library.curious').SEEN, 'new' in PLUGINS | TABLE")
+    assert found == "(['a', 'b'], False)"
 
 
 def test_the_first_import_has_the_outcome_of_all_later_ones(run: Run) -> None:
-    assert run("with LOCK: lazy('last')") == "0"
+    assert run("with LOCK: lazy('library.plain')") == "0"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: a library's state is its own")

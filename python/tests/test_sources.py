@@ -15,7 +15,7 @@ from epochwright import Aborted, Client
 from epochwright._owners import is_installed
 
 APP = """
-import importlib
+import flat, importlib
 from epochwright import Entity
 
 HANDLERS = []
