@@ -58,6 +58,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L47](L47.md) | One lost object locks an entity that has long indexed values | partly fixed |
 | [L48](L48.md) | `backup --keep` deleted the kept backups' files if a listing was empty | fixed |
 | [L180](L180.md) | b852ea0f took this build's first append for damage, on all three replicas | fixed |
+| [L450](L450.md) | New events in an older copy of a topic could be trimmed | fixed |
 
 ## Wrong answers
 
@@ -194,6 +195,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W119](W119.md) | A set-up ran twice if a late import ran it too | fixed |
 | [W200](W200.md) | A Python call that came back missed its caller's changes if one of them was slow | fixed |
 | [W201](W201.md) | A call whose first import was in a helper aborted with `too_deep` | fixed |
+| [W450](W450.md) | An export by another version printed its own defaults | fixed |
+| [W451](W451.md) | A client's whole float arrived as an enum's integer variant | fixed |
 
 ## Security
 
@@ -323,8 +326,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H110](H110.md) | `purge` never ended if its listing took 8 s | fixed |
 | [H111](H111.md) | A full disk kept the segments that it had already emptied | fixed |
 | [H104](H104.md) | A stopped worker stayed while the others lost a sixth of their time | fixed |
-| [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | partly fixed |
+| [H105](H105.md) | A timer whose writes never fit in the log ends one view after another | fixed |
 | [H180](H180.md) | A folder that had crashed under b852ea0f did not open | fixed |
+| [H450](H450.md) | A replica that was killed while it started lost its note | fixed |
 
 ## Other broken promises
 
@@ -446,7 +450,7 @@ A missing number is an open part of a bug above, or is among [the unexplained st
 | [W158](W158.md) | More upgrades pass that change a union's class or a conversion's member | fixed |
 | [W170](W170.md) | An upgrade missed edits of what a conversion uses | partly fixed |
 | [W171](W171.md) | A stock in a cached result never runs out | partly fixed |
-| [W172](W172.md) | Some changes to global state outlive their call | partly fixed |
+| [W172](W172.md) | Some changes to global state outlive their call | fixed |
 | [W173](W173.md) | A set-up with its flag in a library aborts only once | open |
 | [B90](B90.md) | Making an instance of a protocol's subclass always aborted | fixed |
 | [B72](B72.md) | A generic model that was made without its parameters was refused | fixed |
