@@ -229,6 +229,9 @@ import dotenv, importlib, pydantic_settings, rates
 logging.basicConfig(filename="own-logs/app.log")
 dotenv.load_dotenv()
 load = importlib.import_module
+UNREAD = HERE / 'unread'
+# As when an action imports a module.
+def at_top(code): load('epochwright._native').call_apart(exec, code, globals())
 class Settings(pydantic_settings.BaseSettings, env_prefix="APP_"):
     fee: str
     unset: str = "default"
@@ -268,7 +271,8 @@ def test_a_copy_loads_alike_from_any_folder_and_without_the_environment(
         for expression, error in (
             ("rates.get('APP_OTHER')", '"APP_OTHER" to `settings`'),
             ("Late().other", '"APP_OTHER" to `settings`'),
-            ("load('late')", "unread is not in the application's bundle"),
+            ("load('late')", "`late` did not load with the application"),
+            ("at_top('open(UNREAD)')", "unread is not in the application's bundle"),
             ("load('unused')", "No module named 'unused'"),
         ):
             with pytest.raises(Aborted, match=error):

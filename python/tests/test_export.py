@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import functools
 import json
+import subprocess
 from pathlib import Path
 
 from cluster import run, up
@@ -53,13 +54,15 @@ def test_it_has_every_field_as_the_version_that_runs_it_reads_them(tmp_path: Pat
 
     first = version("first.py", "price: int = 0")
     converted = version("converted.py", "price: int = field(0, convert=[to_cents])")
-    renamed = version("renamed.py", "cost: int = 0")
     with up(first, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
         client.entity("shelf", "s").fill()
-        outputs = [
-            run("export", app, "--entity", "shelf", "--dir", cluster.folder)
-            for app in (first, converted, renamed)
-        ]
+
+        def export(app: Path) -> subprocess.CompletedProcess[str]:
+            return run("export", app, "--entity", "shelf", "--dir", cluster.folder)
+
+        outputs, other = [export(first)], export(converted)
+        run("upgrade", converted, "--dir", cluster.folder).check_returncode()
+        outputs.append(export(converted))
     fields = {
         "place": {"row": 7},
         "since": "2030-01-02T00:00:00Z",
@@ -72,12 +75,11 @@ def test_it_has_every_field_as_the_version_that_runs_it_reads_them(tmp_path: Pat
         "best": "-Infinity",
         "books": [[["a", 2], "dHdv"], [["b", 1], "b25l"]],
     }
-    for output, price in zip(outputs, [3, 300], strict=False):
+    for output, price in zip(outputs, [3, 300], strict=True):
         entity, last = map(json.loads, output.stdout.splitlines())
         assert entity == {"key": "s", "fields": {"price": price, **fields}}
         assert list(last) == ["position"]
-    assert outputs[2].returncode != 0
-    assert "`price` would be lost" in outputs[2].stderr
+    assert other.returncode != 0 and "the version that the workers run" in other.stderr
 
 
 AWKWARD = """
