@@ -125,7 +125,7 @@ These are [the scripts that first showed the bugs](reproductions.md).
 
 - **They no longer apply:** `broker-that-only-clients-cannot-reach`, `consumer-group-blocks-start-after-reboot`, `flipped-start-offset-empties-all-replicas`, `flipped-topic-id-empties-all-replicas`, `lost-tail-cuts-all-replicas`, `mending-spreads-a-flipped-bit`,
   `one-broker-serves-a-damaged-record`, `one-brokers-clock-deletes-events`, `one-damaged-file-keeps-the-cluster-down`, `refusing-broker-is-elected-again`, `unreachable-broker-without-watchdog`, `cursor-of-another-kafka-cluster-skips`, `export-believes-deposed-broker` and `events-inherit-the-brokers-size-limit`.
-- **They are about the store, and need `--on-kafka` taken out of their helper `replicated.py`:** `ceph-full-of-garbage-never-recovers`, `flipped-bit-in-one-osd-loses-checkpoints`, `long-epochs-escape-the-replay-bound`, `one-slow-osd-disk-stops-commits` and `store-outage-then-replay-over-30s`. We did not run them.
+- **They are about the store, and need `--on-kafka` taken out of their helper `replicated.py`:** `ceph-full-of-garbage-never-recovers`, `flipped-bit-in-one-osd-loses-checkpoints`, `long-epochs-escape-the-replay-bound`, `one-slow-osd-disk-stops-commits` and `store-outage-then-replay-over-30s`. [They hold](reproductions.md#again-on-435be774-after-the-commit-path-was-rewritten) with that.
 - **They still apply, but started their brokers with the launcher,** and now need running ones in `KAFKA`: `feed-stops-for-ever-at-a-zstd-batch`, `later-events-overtake-one-that-kafka-refuses` and `forbidden-message-stops-the-feed`.
   Their cases are `a_follower_reads_every_message_or_says_why_not`, `no_message_overtakes_one_that_kafka_refuses` and `a_forbidden_function_is_the_fault_of_whoever_named_it`.
 

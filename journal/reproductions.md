@@ -44,3 +44,18 @@ The scripts for an unreachable broker and a full Ceph held in one run each. That
 ## Again on c0bb9baf
 
 133 scripts ran again, with their ports, and all held at the first attempt. We left out the 16 that run Kafka and Ceph together, and two that each build a Rust application.
+
+## Again on 435be774, after the commit path was rewritten
+
+There are now 204 outside scripts of earlier bugs, with the 11 of [the edges](edges.md). 187 apply. They ran once on an optimized build without LTO, four at a time, each in a network namespace.
+That took 30 minutes, at a load average of 50 to 220. **184 held at the first attempt, and none showed lost data or a wrong answer.**
+
+| script | first attempt | why |
+|---|---|---|
+| `quiet-cluster-runs-up-an-s3-bill` | just over its $20 a month | It has no margin. A second run gave $19, and so did b852ea0f beside it. The first had about one more round of uploads in its 100 s, which costs over $1. Two thirds of the reads are probes. |
+| `idle-workers-run-up-an-s3-bill` | $99 a month | That commit lacks [the fix](idle-bill.md). |
+| `actions-never-run-while-the-time-is-ahead` | could not run | The machine lacked `libfaketime`. It held once that was installed. |
+
+The five scripts about Ceph ran with `--on-kafka` taken out, and held. The two that build a Rust application compiled only its own crate, against the same build's libraries. No verdict or time limit was changed.
+
+[The other 17](one-log.md) need Kafka from the launcher. Fourteen were about Kafka as a log. The three of `feed` and `forward` have tests of the project's own, which that page names.

@@ -22,3 +22,18 @@ Our first fix also took in what a library had cached, so an unrelated call would
 
 - An enum that became an integer and then another enum was refused outright. Now each step can be declared, and no test says what happens if both are.
 - No Rust test upgrades across a real edit of a conversion or a `from` whose code can be seen. One test alters the recorded hash instead, and the macro's tests hash plain text. The way from the package's files to the hash is tested only for unchanged code.
+
+## What the rules removed
+
+These are the lines that each commit added to and removed from `crates/*/src` and the Python package, without files of tests.
+
+| commit | added | removed |
+|---|--:|--:|
+| casts (3c93841e) | 174 | 563 |
+| globals and passed values (e45dea8b) | 775 | 2,523 |
+| declared changes (ff65d2ad) | 1,230 | 1,422 |
+| the fixes after this check (a54aac82, 5a0f3ebd) | 226 | 37 |
+| the refusals of [first imports](bugs/W172.md), [cached objects](bugs/W171.md) and [whole floats](bugs/W451.md) | 115 | 49 |
+| **all** | **2,520** | **4,594** |
+
+The fixes after this check added cases, where the rules should only have become stricter. The last three refusals have had no independent check.
