@@ -34,6 +34,7 @@ pub trait ObjectStore: Send + Sync + 'static {
     async fn list(&self) -> Result<Vec<Listed>, Error>;
 
     /// The same, but it may leave out the mirrors, and all of each view except one worker's checkpoints.
+    /// A wrapper that does not pass it on lists everything.
     async fn skim(&self) -> Result<Vec<Listed>, Error> {
         self.list().await
     }

@@ -634,7 +634,9 @@ mod tests {
         let pages: Arc<dyn ListPages> =
             if can_skip { Arc::new(pages) } else { Arc::new(Plain(pages)) };
         let failover = Arc::new(Failover::new(vec![(store, pages)]));
-        let (snapshots, began) = (snapshots(failover).through(crate::Sceptical), Instant::now());
+        // A worker has these wrappers, and each must pass the skim on.
+        let snapshots = snapshots(failover).saving_first().through(crate::Sceptical);
+        let began = Instant::now();
         (snapshots.newest_epoch(secret).await.unwrap(), began.elapsed().as_millis() / 100)
     }
 

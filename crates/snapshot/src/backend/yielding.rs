@@ -206,6 +206,10 @@ impl ObjectStore for Ranked {
         self.store.list().await
     }
 
+    async fn skim(&self) -> Result<Vec<Listed>, Error> {
+        self.store.skim().await
+    }
+
     async fn delete(&self, name: &str) -> Result<(), Error> {
         self.store.delete(name).await
     }
