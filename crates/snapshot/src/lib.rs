@@ -114,8 +114,7 @@ pub use writer::{Staged, Writer};
 #[derive(Clone)]
 pub struct Snapshots {
     store: Arc<dyn ObjectStore>,
-    /// The same store for the reads that [yield to saves](Self::saving_first): of large values, and of their indexes.
-    yielding: Option<[Arc<dyn ObjectStore>; 2]>,
+    yielding: Option<Yielding>,
     spawner: Arc<dyn Spawner>,
     tuning: Tuning,
     value_indexes: value_index::ValueIndexes,
@@ -126,6 +125,14 @@ pub struct Snapshots {
     unsalted: unsalted::Unsalted,
     is_recovering: bool,
     disk: Option<Arc<epochwright_engine::Disk>>,
+}
+
+/// The same store, for each kind of read that [yields to saves](Snapshots::saving_first).
+#[derive(Clone)]
+struct Yielding {
+    values: Arc<dyn ObjectStore>,
+    indexes: Arc<dyn ObjectStore>,
+    replies: Arc<dyn ObjectStore>,
 }
 
 impl Snapshots {
@@ -152,12 +159,18 @@ impl Snapshots {
     }
 
     fn for_values(&self) -> Self {
-        let store = self.yielding.as_ref().map_or(&self.store, |[values, _]| values);
-        Self { store: Arc::clone(store), ..self.clone() }
+        self.yielding_as(|it| &it.values)
     }
 
     fn for_indexes(&self) -> Self {
-        let store = self.yielding.as_ref().map_or(&self.store, |[_, indexes]| indexes);
-        Self { store: Arc::clone(store), ..self.clone() }
+        self.yielding_as(|it| &it.indexes)
+    }
+
+    fn for_replies(&self) -> Self {
+        self.yielding_as(|it| &it.replies)
+    }
+
+    fn yielding_as(&self, kind: fn(&Yielding) -> &Arc<dyn ObjectStore>) -> Self {
+        Self { store: Arc::clone(self.yielding.as_ref().map_or(&self.store, kind)), ..self.clone() }
     }
 }

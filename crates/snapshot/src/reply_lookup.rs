@@ -197,7 +197,8 @@ impl Writer {
         }
         lacking.sort_unstable();
         lacking.dedup();
-        let fetched = self.snapshots.fetch_each(&lacking, 4 * tuning.block_bytes).await?;
+        let fetched =
+            self.snapshots.for_replies().fetch_each(&lacking, 4 * tuning.block_bytes).await?;
         for (extent, bytes) in lacking.into_iter().zip(fetched) {
             // Copy the bytes, so that the cache does not keep the rest of the response alive.
             let bytes = bytes.map(|bytes| Bytes::copy_from_slice(&bytes));

@@ -1,4 +1,4 @@
-//! Makes the reads of large values yield to saves.
+//! Makes the reads of large values and of old replies yield to saves.
 //!
 //! A late checkpoint ends up stopping all calls, and a late value only those that read it. Calls can ask for
 //! far more reads than a store has, and all workers share its queues. So these reads have a window of their own,
@@ -6,6 +6,8 @@
 //! It widens while reads wait for it.
 //!
 //! A late read gives up its place, so a few slow objects hold up little else.
+//!
+//! Old replies have a second such window, since a new call may have to wait for a lookup, and should not queue behind values.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -18,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use crate::{Error, Listed, ObjectStore, Part, Snapshots};
+use crate::{Error, Listed, ObjectStore, Part, Snapshots, Yielding};
 
 /// On a store that answers in 10 ms, even this gives a worker 200 values a second.
 const MIN_WIDTH: usize = 2;
@@ -32,26 +34,35 @@ const LATE_UPLOAD: Duration = Duration::from_millis(500);
 const SLOWEST_RATE: f64 = 16e6;
 
 impl Snapshots {
-    /// The same snapshots, whose reads of large values yield when the store is busy. They need tokio.
+    /// The same snapshots, whose reads of large values and old replies yield when the store is busy. They need tokio.
     #[must_use]
     pub fn saving_first(self) -> Self {
-        let window = Arc::new(Window {
-            places: Semaphore::new(FIRST_WIDTH),
-            index_turn: tokio::sync::Mutex::default(),
-            state: Mutex::new(State { width: FIRST_WIDTH, ..State::default() }),
+        let [for_values, for_replies] = [(); 2].map(|()| {
+            Arc::new(Window {
+                places: Semaphore::new(FIRST_WIDTH),
+                index_turn: tokio::sync::Mutex::default(),
+                state: Mutex::new(State { width: FIRST_WIDTH, ..State::default() }),
+            })
         });
-        let [store, values, indexes] = [Rank::First, Rank::Values, Rank::Indexes].map(|rank| {
-            let (store, window) = (Arc::clone(&self.store), Arc::clone(&window));
+        let ranked = |store: &Arc<dyn ObjectStore>, window: &Arc<Window>, rank| {
+            let (store, window) = (Arc::clone(store), Arc::clone(window));
             Arc::new(Ranked { store, window, rank }) as Arc<dyn ObjectStore>
-        });
-        Self { store, yielding: Some([values, indexes]), ..self }
+        };
+        let yielding = Yielding {
+            values: ranked(&self.store, &for_values, Rank::Awaited),
+            indexes: ranked(&self.store, &for_values, Rank::Indexes),
+            replies: ranked(&self.store, &for_replies, Rank::Awaited),
+        };
+        // Both windows watch the uploads.
+        let store = ranked(&self.store, &for_values, Rank::First);
+        Self { store: ranked(&store, &for_replies, Rank::First), yielding: Some(yielding), ..self }
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rank {
     First,
-    Values,
+    Awaited,
     Indexes,
 }
 

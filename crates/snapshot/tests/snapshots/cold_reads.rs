@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Absent, Changes, Placement};
+use epochwright_engine::{Absent, Changes, Placement, ReplyLookup};
 use epochwright_snapshot::{
     Error, HintAnswer, HintRequest, InlineSpawner, Listed, ObjectStore, Part, Reader, Snapshots,
-    Writer,
+    Tuning, Writer,
 };
 use futures::executor::block_on;
 use futures::future::join_all;
@@ -262,13 +262,34 @@ impl ObjectStore for Busy {
     }
 }
 
+const REPLIES: u32 = 100;
+
+async fn read_value(writer: &Writer, _: u32) {
+    writer.fetch_value(&wanted(0), false).await.unwrap();
+}
+
+async fn read_reply(writer: &Writer, number: u32) {
+    let id = key("r", number % REPLIES)[1..].to_vec();
+    let found = writer.look_up_replies(vec![ReplyLookup { id, ..ReplyLookup::default() }]).await;
+    assert_eq!(found.unwrap()[0].reply, Some(value(number % REPLIES)));
+}
+
 /// Workers share a store, and each saves checkpoints while it has 512 cold reads open, for half a minute.
 /// Returns the longest checkpoint, and the reads a second.
-fn flood(workers: usize, places: usize, time: Duration, yields: bool) -> (Duration, usize) {
+fn flood(
+    (workers, places, time): (usize, usize, Duration),
+    yields: bool,
+    read: impl AsyncFn(&Writer, u32),
+) -> (Duration, usize) {
     const SECONDS: usize = 30;
-    let (places, wanted) = (Arc::new(Semaphore::new(places)), wanted(0));
+    // Its cache has room for only a few replies.
+    let (places, tuning) = (
+        Arc::new(Semaphore::new(places)),
+        Tuning { block_bytes: 48, slice_bytes: 2048, ..NO_PARITY },
+    );
     let clusters = Vec::from_iter((0..workers).map(|_| {
-        let mut cluster = Cluster::new(NO_PARITY, Placement::even(1, 1));
+        let mut cluster = Cluster::new(tuning, Placement::even(1, 1));
+        (0..REPLIES).for_each(|n| cluster.write(0, key("r", n), Some(value(n))));
         add_segment(&mut cluster, 0);
         cluster
     }));
@@ -278,7 +299,7 @@ fn flood(workers: usize, places: usize, time: Duration, yields: bool) -> (Durati
         let view = epochwright_cluster::View { number: 2, ..cluster.view.clone() };
         let writer = snapshots.resume(&view, 0, Some(&newest(cluster))).await.unwrap();
         let end = Instant::now() + Duration::from_secs(SECONDS as u64);
-        let reads = stream::repeat_with(|| writer.fetch_value(&wanted, false));
+        let reads = stream::iter(0..).map(|number| read(&writer, number));
         let reads = reads.buffer_unordered(512).take_until(tokio::time::sleep_until(end));
         let saves = async {
             let (mut epoch, mut longest) = (1, Duration::ZERO);
@@ -292,7 +313,7 @@ fn flood(workers: usize, places: usize, time: Duration, yields: bool) -> (Durati
             }
             longest
         };
-        tokio::join!(saves, reads.map(Result::unwrap).count())
+        tokio::join!(saves, reads.count())
     };
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().unwrap();
@@ -302,17 +323,27 @@ fn flood(workers: usize, places: usize, time: Duration, yields: bool) -> (Durati
 }
 
 /// The store takes 400 requests a second, which is the whole sale's share for four owners.
+const BUSY: (usize, usize, Duration) = (4, 4, Duration::from_millis(10));
+
 #[test]
 fn cold_reads_yield_to_checkpoints_and_still_get_the_rest_of_a_busy_store() {
-    let [without, with] = [false, true].map(|it| flood(4, 4, Duration::from_millis(10), it));
+    let [without, with] = [false, true].map(|it| flood(BUSY, it, read_value));
     println!("{without:?} without yielding, and {with:?} with it");
     assert!(without.0 > Duration::from_secs(20));
     assert!(with.0 < Duration::from_secs(2) && with.1 > 300);
 }
 
 #[test]
+fn lookups_of_old_ids_yield_to_checkpoints_too() {
+    let [without, with] = [false, true].map(|it| flood(BUSY, it, read_reply));
+    println!("{without:?} without yielding, and {with:?} with it");
+    assert!(without.0 > Duration::from_secs(20));
+    assert!(with.0 < Duration::from_secs(2) && with.1 > 100);
+}
+
+#[test]
 fn a_distant_store_gets_many_cold_reads_at_once() {
-    let (_, reads) = flood(1, 10_000, Duration::from_millis(200), true);
+    let (_, reads) = flood((1, 10_000, Duration::from_millis(200)), true, read_value);
     println!("{reads} a second");
     assert!(reads > 1000);
 }
