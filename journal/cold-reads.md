@@ -5,8 +5,6 @@
 The whole sale, at 2660dcc3, had 96 workers and 300 GB of profiles in Ceph, and 1% of its calls read or rewrote one. Cold reads took 8 to 60 s, and nearly all were refused.
 Ceph answered `SlowDown`, checkpoints came up to 90 s apart, and most purchases of each peak were refused at first. With 10 GB, an earlier build had worked.
 
-**Nothing below has run on that cluster.** The counts come from mock stores.
-
 ## What the run shows
 
 - The load took about 260 checkpoints, with 3.4 GB for each worker, of which compaction read a tenth. So a partition has about 240 segments of 1.2 MB, and the cluster 250,000. We did not count them.
@@ -19,7 +17,7 @@ Ceph answered `SlowDown`, checkpoints came up to 90 s apart, and most purchases 
 
 These are from the code, for a partition of 240 segments.
 
-| | requests before | now |
+| | requests before | after the first changes |
 |---|---|---|
 | With no handover | 1, of 33 KB | 1 |
 | After one, in a partition that the owner itself stores | 242, of 0.8 MB. Its reader did not use the indexes that its writer had built. | 2, and then 1 |
@@ -32,7 +30,7 @@ These are from the code, for a partition of 240 segments.
 So the first reads asked for 250,000 requests at once, from a store that has given about 3,000 a second, and each heir asked for its share again.
 The 32 owners kept at least 1,536 of them in flight. That is half a second of the store's work, and a request is copied after a quarter.
 
-## The changes
+## The first changes
 
 - **A search begins with what is known.** Only the right value has the right hash, so any block under its key is worth a try, even by an old manifest. Unknown indexes are read newest first, 32 at a time, until it is found.
 - **The writer and the reader share their indexes,** and each is kept as it arrives.
@@ -49,45 +47,91 @@ The mock has no gateways, so the old window and its copies are not in it.
 
 Our first rule called any upload late after half a second. A distant store whose uploads always take longer then got 23 reads a second. Now late also means twice the quickest so far, and it gets 1,600.
 
+## On real processes
+
+Those changes were not enough. Nine workers on nine pretended machines had 18 partitions of 100 segments, which is 2.4 GB. All were restarted, on a mock S3 that serves 250 requests a second and answers `SlowDown` once a second's worth are waiting.
+The sale then ran for a minute at 4,000 and 18,000 calls a second, with 2% on profiles. So its peaks asked for more than the store had. Every 5 s an owner was slowed, which gave about 15 handovers.
+
+With the first changes alone, the collapse came back in two runs of two, the first on six workers with 200 segments. Fetches took 8 to 17 s, and 47,000 and 276,000 purchases and other calls were refused.
+In the first, 30 s passed in which nearly all requests were for indexes. It also showed that a load began its group of partitions again after any refused request, so that one restart had not ended after two minutes. That has since been mended.
+
+**These runs count requests well, and say little about purchases.** The machine had three to six runnable threads for each core. With all changes below, a fetch took one request from the first second on.
+No purchase was refused while the machine had about three, though the store was far behind. With more, all functions were refused alike, as before.
+
+## Indexes come from the keeper
+
+Nothing but its index says what a segment holds, and the indexes lie 1.2 MB apart.
+
+| option | |
+|---|---|
+| **Every holder of a partition asks its keeper for the indexes, after each checkpoint** | Chosen. It takes 16 bytes a value on each of three workers, and one new kind of connection, which no epoch waits for. |
+| An heir asks when it needs them, or asks for each value's place | The keeper is often the slow or dead machine that the heir has replaced. An eviction would lose the indexes, too. |
+| They ride in copies and feeds | A feed has writes, which know nothing of segments or merges, and it is on the commit path. |
+| Standbys read indexes in the background | It takes 750,000 requests in place of 250,000. |
+| Each partition's values get one stored directory | It would spare a restart its reads. But it is a new format, and does nothing for data that is already stored. |
+| Compaction makes one run, which can be bisected | It writes 300 GB again, and leaves 75,000 indexes. |
+
+A keeper read all its indexes anyway, to count the garbage. It now does so at once, and all keepers together have 192 of those reads in flight. The count used to allow each 32.
+
+The answer has the partition's whole stack, so an heir needs no manifest either. A standby that becomes a keeper takes its hints as its indexes, and reads the stored ones only before it calls a value lost.
+
+| requests, with 200 segments | before | now |
+|---|--:|--:|
+| an heir's first read of the oldest value | 202 | 1 |
+| a new keeper that was a standby | 200 | 0 |
+| a restart, for a keeper and two heirs | up to 600 | 200 |
+
+## Old IDs
+
+With the hints in place, the mock store's queue still stayed full, and one checkpoint took 12 s. Most requests were now for the indexes and blocks of replies.
+The sale repeats 1% of its calls, some of them long after the first time, and an heir has only the replies since the last checkpoint. Each worker could have 32 searches with 32 requests each in flight, and none yielded.
+A refusal made a whole search begin again. That may also be why the second attempt had `SlowDown` with no cold read at all.
+
+Lookups now have a window like that of values. It is their own, since a new call whose ID matches a hash waits for one. In the test above, the longest checkpoint fell from 30 s to 0.85 s, and lookups from 330 to 304 a second.
+
 ## Why the purchases were refused
 
-**We do not know.** We first took it for the late checkpoints, and the run refutes that. In the next attempt, without calls on profiles, no checkpoint was announced for over two minutes, and a whole peak passed with nothing shed.
-Unsaved bytes were at 27 MB when the first refusals came.
+We first took it for the late checkpoints, and the run refutes that: the next attempt had none for two minutes, and passed a peak. The gateway's record shows two stages.
+First epochs took 60 ms, and calls queued for them even at the off-peak rate. Then three flows were throttled, the queues were empty, and purchases passed at exactly their usual rate until the peak ended. We found three causes that fit.
 
-In each failed peak, the gateway that we looked at throttled three flows, and purchases passed at about their off-peak rate. That is what [the rule for the mix](overload-mix.md) does when a throttled function gets next to nothing:
-all that have grown with it are held to their usual rates. And by the code, a throttled function whose calls are shed for the store counts as getting nothing. That is wrong in any case, so such a function now holds back no other.
+1. **The size of epochs took busy hosts for a full network.** [A wait beyond the usual counts as work](bytes-as-work.md#bytes), as far as the epoch's bytes can explain it, at 40 ns each. That is 25 MB/s for the whole cluster, and the peak's profiles are 82 MB/s.
+   So they explained any wait. Epochs shrank, which did not shorten them. Bytes now explain only what 100 MB/s for each owning machine would take.
+2. **[The rule for the mix](overload-mix.md) passed that on.** A profile weighs as much as 300 purchases, so profiles are throttled first, and purchases had grown alike. Refusing purchases gives neither the store nor the network any room.
+   The first changes exempted a function whose calls mostly fail. Now none holds back others if a third of its calls fail, or half of them wait for the store or move over 8 KB.
+3. **Rewrites could use up an epoch's bytes,** after which its reader took no call of any flow. Nor did that make them the longest queue, so they were not shed. The flow with the most bytes now leaves the others up to half.
 
-But it need not be the cause, since other things fit too:
+The gateways' test bed has the sale's rates, with 2,500 rewrites a second in the peak, and a network of 800 MB/s. These are the large and the small calls that were refused in its six seconds of peak. Its large calls have no past that the second cause could act on.
 
-- Two of the collapses began 4 s before their peaks, just after handovers, with calls waiting 50 to 300 ms for an epoch.
-- Workers shed 3,000 to 8,000 calls a second of that gateway, even at the off-peak rate.
-- It then refused 500,000 attempts a second, among them 3,000 rewrites of 33 KB, and calls waited up to 0.5 s in it.
+| each epoch waits longer by | before | a learned bandwidth | the first cause mended | and the third |
+|---|--:|--:|--:|--:|
+| 30 to 90 ms | 7,469 and 0 | 5,964 and 0 | 0 and 0 | 0 and 0 |
+| 40 to 100 ms, in every other second | 4,678 and 0 | 0 and 0 | 0 and 0 | 0 and 0 |
+| 80 to 120 ms, from the peak's start | 9,596 and 1,630 | 11,659 and 1,302 | 2,537 and 256,696 | 2,094 and 0 |
+
+**The learned bandwidth failed.** It let bytes explain only as much as the quickest epoch of the last 30 s had needed for them. That needs no constant, but epochs that have shrunk never show a higher one.
+And mending the first cause alone made the last row far worse, since its epochs then grew until they met the third.
+
+## On the 300 GB
+
+A rehearsal of 270 s had all of this except the window for lookups. After a restart of all 96 workers, **cold reads took 22 to 28 ms,** through handovers, and the slowest keeper had read its indexes after 52 s.
+Peaks with quiet owners refused nothing. Two things still failed:
+
+- **Hosts took two or three cores from the owners in one peak, and 1.6M calls were refused,** of all three functions alike. Epochs took 140 to 500 ms, and steps without profiles were as long as the first.
+  Only about 165,000 calls a second ran. The first attempt's collapses passed 60,000, but we have not compared the two on equal hosts.
+- With four slow machines in the store, its gateways came to answer `SlowDown`, and for 20 s hardly any read was answered. Purchases went on. There were 250 to 670 lookups a second meanwhile, which did not yield yet.
 
 ## What stands in the way
 
-- **An heir still reads each index once.** Nothing but that index says what a segment holds, and they lie 1.2 MB apart. The first owners need about 165,000 requests, which is a minute of that store, and most cold reads will be refused meanwhile.
-  Each further heir pays for its own share. None of these was built:
-
-  | | against it |
-  |---|---|
-  | **An heir asks the keeper,** which has a partition's indexes in 150 KB. This is what we would build. | It is a new message between workers. |
-  | Standbys read indexes in the background. | It takes 500,000 requests, even if nothing is ever read. |
-  | Each partition's values get one stored directory. | It is a new format. |
-  | Compaction makes one run, which can be bisected. | It writes 300 GB again, and leaves 75,000 indexes. |
-
-- The second attempt had `SlowDown` for minutes after an eviction, with no cold read at all. A partition's new keeper reads all its indexes to count the garbage, which may be why. Those reads now yield too, but we have not traced it.
-- Lookups of old IDs do not yield.
-- If a store that was quick comes to take over 125 ms for good, whatever its load, a worker gets only 16 values a second until it restarts.
+- **Refusing a large call costs nearly as much as running it,** since a gateway must read it first. After one collapse, retries were 390 MB/s, and the cluster did not recover at the off-peak rate.
+- In an overload of the workers themselves, functions get equal parts. So purchases lose calls before all calls to profiles have stopped. A priority for either function changes that.
+- **A restart of all workers still reads each index once,** which is 250,000 requests for 300 GB. An owner that needs one sooner reads it itself. Only a stored directory would end that.
+- A fetch is not cancelled when its calls get `retry`, or when its partition moves. So beyond the store's rate, fetches queue for many seconds, and calls succeed on a later attempt.
+- A window never closes entirely, so each worker may send 16 reads a second for values and 16 for replies, however late they are.
+- If a store that was quick comes to take over 125 ms for good, whatever its load, a worker gets only that many until it restarts.
+- Where machines have under about 50 MB/s each, a flood of large values can make epochs grow to their limit of 16 MB.
 - Rewrites add to checkpoints, and nothing here limits them.
-
-## For the next whole sale
-
-Record the calls that ran for each function, and which flows are throttled. Run one peak with only rewrites and one with only reads, to tell the causes apart.
 
 ## What is tested
 
-The tests of the snapshot crate, the gateway's unit tests and the simulator's usual ones pass. Eight of the nine new tests fail without their changes. The other guards distant stores against the new window.
-With 200 segments, the old code took 202 requests for a first read after a handover, also on the worker that had written them, and 3 for a read after each later checkpoint.
-
-Ten of the simulator's twelve long tests passed, and the other two were stopped unfinished, among them `two_thousand_seeds_keep_every_promise`.
-No test with real processes or with Ceph has run, and the simulator does not use the window. The planted bugs were not run.
+`cold_reads.rs` counts the requests. It also gives an heir and a new keeper old hints, and hints with each byte changed in turn. `handovers.rs` restarts real workers, and sees their heirs read only values.
+The simulator has neither the hints nor the windows, so no planted bug is in them.
