@@ -120,9 +120,20 @@ Peaks with quiet owners refused nothing. Two things still failed:
   Only about 165,000 calls a second ran. The first attempt's collapses passed 60,000, but we have not compared the two on equal hosts.
 - With four slow machines in the store, its gateways came to answer `SlowDown`, and for 20 s hardly any read was answered. Purchases went on. There were 250 to 670 lookups a second meanwhile, which did not yield yet.
 
+### A collapse that did not end
+
+In another run, a whole team's hosts were busy. There were 50 handovers, and commits stayed under 30,000 a second even at the off-peak rate. Retries were 390 MB/s, so we first blamed those.
+But for 6 s the gateways appended almost nothing and were hardly late, while quiet owners sent 30 to 60 MB/s each. **In the worst 16 s, owners counted two to four repeated IDs for each new call.**
+
+A view's new readers begin at the oldest record that has not wholly run. In an overload, late records run newest first, and only 128 KB of a reader's calls can be shed in an epoch, which is four rewrites.
+So the oldest record hardly moved, and each heir ran seconds of input again. Readers already kept the order while workers were failing, for that reason. They now also do for 3.5 s after a handover.
+**We have not measured what that gains,** and it has no test of its own.
+
 ## What stands in the way
 
-- **Refusing a large call costs nearly as much as running it,** since a gateway must read it first. After one collapse, retries were 390 MB/s, and the cluster did not recover at the off-peak rate.
+- A light flow still runs ahead of a limited one, and an heir repeats those calls. Only a cut that named what has run beyond each shard's end would stop that.
+- **Refusing a large call costs nearly as much as running it,** since a gateway must read it first. `Retry-After` is always 1, and our clients pause for at most a second, whatever a call's size.
+  A longer pause would drop a call from [its line](../crates/gateway/src/waiting_room.rs). In that run, about half of the retries' bytes were rewrites.
 - In an overload of the workers themselves, functions get equal parts. So purchases lose calls before all calls to profiles have stopped. A priority for either function changes that.
 - **A restart of all workers still reads each index once,** which is 250,000 requests for 300 GB. An owner that needs one sooner reads it itself. Only a stored directory would end that.
 - A fetch is not cancelled when its calls get `retry`, or when its partition moves. So beyond the store's rate, fetches queue for many seconds, and calls succeed on a later attempt.

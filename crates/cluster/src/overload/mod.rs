@@ -20,8 +20,8 @@
 //! **Growth.** Each record reports its gateway's [`Trend`]. While a long backlog is growing, calls that
 //! are already late give way to the others, so the calls that do run are quick. This is close to
 //! adaptive LIFO (Maurer, 2015). When the growth stops, the oldest calls go first again. The oldest
-//! record never gives way for long. None does while workers keep failing, since each new view reads on
-//! from the oldest record that has not run, and so repeats all that went ahead of it.
+//! record never gives way for long. None does while workers keep failing, or just after a handover, since each
+//! new view reads on from the oldest record that has not run, and so repeats all that went ahead of it.
 //!
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
 //! queues are shed. Each reply names its flow, and the gateway then throttles that flow. A flow's
