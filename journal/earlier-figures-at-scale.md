@@ -660,7 +660,7 @@ Twenty minutes have 105M calls. Each minute has a peak of 250,000 a second for 1
 The fans' 300 GB of profiles loaded in 16 minutes, with no help and no eviction. They compress well in the log, and random text is slower. Nothing read or rewrote them during the sale.
 
 We ran the sale twice on that cluster, with commit c8049fcc. **Both times, commits stopped for over 30 s while Ceph was in trouble, and we repaired Ceph by hand.**
-In sale A, it lost two machines for good beside the zone that we cut off. In sale B, a host took half the CPU time of a machine with part of the bucket's index. [Late checkpoints stop input](../docs/guide/guarantees.md#when-the-store-is-down).
+In sale A, it lost two machines for good beside the zone that we cut off. In sale B, a host took half the CPU time of a machine with part of the bucket's index. [Late checkpoints stop input](../docs/guide/guarantees-reference.md#when-the-store-is-down).
 
 | | sale A | sale B | target |
 |---|--:|--:|--:|

@@ -18,7 +18,7 @@ A `#[value]` enum with `into` is observed too if a variant has content, since th
 A tracing deserializer was the other option. It sees nothing behind a tag or `flatten`, and an enum with `serde(from = "u8")` asks it only for a `u8`. Hashing the type's source would have refused every new member, and missed `cfg`.
 
 The tests are the last ones in `upgrades.rs`, from `an_enum_inside_a_plain_type_keeps_its_numbers` on. The cost is a few dozen decodes for each member at load, and about 1,200 for a numbered enum, with panics silenced.
-Such types now have shapes, so their cuts grow as in [L21](L21.md). An opaque part needs a declaration in every upgrade until its type is marked `#[value]`. [The guide](../../docs/guide/rust.md#what-the-check-compares) lists those.
+Such types now have shapes, so their cuts grow as in [L21](L21.md). An opaque part needs a declaration in every upgrade until its type is marked `#[value]`. [The guide](../../docs/guide/stored-data.md#what-the-check-compares) lists those.
 
 **Limits.** Earlier builds observed nothing, so their types are compared from the second upgrade on. A `Debug` text that renames a numbered variant counts as renaming it.
 

@@ -27,7 +27,7 @@ Commits resumed only after the load had ended, and the slowest call took 29.6 s.
 **Cause.** There are two gaps, and then the new views.
 
 - The first gap is the outage itself. The bundled Ceph takes its first write 9 to 13 s after its OSDs are started, of which about 3 s are [the check of their disks](L13.md).
-  So an outage of 20 s lasts for about 30, and input stops at [the limit of 20 s of running time](../../docs/guide/guarantees.md#when-the-store-is-down).
+  So an outage of 20 s lasts for about 30, and input stops at [the limit of 20 s of running time](../../docs/guide/guarantees-reference.md#when-the-store-is-down).
 - Once the store had taken the checkpoint that waited for it, the next one held the whole outage, 50 MB on each worker. That alone was over the limit, so input stopped again for the 3 s that it took.
 - No worker was evicted in six more runs without another fault. But when we froze one worker during that checkpoint, a healthy one was evicted 1.8 s later for `LostLog`, and commits all but stopped for 15 s.
   It was the frozen worker's backup. A worker encoded its redo logs before its heartbeats showed the new view, and a member that stays in an old view for 1.5 s counts as having lost the log.

@@ -18,7 +18,7 @@ The last independent checks and reviews saw or suspected these. None is confirme
 These have left this list:
 
 - The trim of an older copy is [L450](L450.md), the export by another version [W450](W450.md), the untagged float [W451](W451.md), and the replica's note [H450](H450.md).
-- `1.5e300` arrives under `Any` as the integer with those very digits, which Python tells from the float. That is [documented](../../docs/guide/http-api.md#when-two-calls-are-the-same), and no receiver can do otherwise:
+- `1.5e300` arrives under `Any` as the integer with those very digits, which Python tells from the float. That is [documented](../../docs/guide/http-reference.md#when-two-calls-are-the-same), and no receiver can do otherwise:
   both spellings are the same call, so they must run alike. Between functions it stays a float.
 - Former shapes [are gone](K12.md), so going back has no such check to skip. It is judged by [the rule for declared changes](../declared-changes.md). We only read that.
 - A renamed member under Pydantic's `extra="allow"` is now [a change that must be declared](W149.md). We did not repeat that run.

@@ -12,7 +12,8 @@ GUIDE = Path(__file__).parent.parent.parent / "docs" / "guide" / "python.md"
 
 
 def test_the_guides_examples_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    examples = re.findall(r"```python\n(.*?)```", GUIDE.read_text(), re.DOTALL)
+    text = GUIDE.read_text() + GUIDE.with_stem("stored-data").read_text()
+    examples = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
     (tmp_path / "guide.py").write_text("\n".join(examples))
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("guide").test_transfers()
