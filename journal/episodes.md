@@ -77,7 +77,7 @@ We did not look at what gateways send again.
 - **An heir's caches cost little.** From the third epoch on, two heirs computed about as long for a call as the other owners.
 - **But an heir may be a slower machine.** One needed twice the others' CPU time for the rest of its run, with only 0.1 cores stolen. Its handover delayed calls by up to 287 ms. Pings of an idle standby do not show that. The time that it takes to apply its feeds might.
 - **Each heir waits for its helpers in its first 55 epochs or so,** since [a new function is tried there](slow-functions.md) for one call in each epoch. Its engines are blocked for 0.2 to 1.4 ms of each on average, and the worst of eight for 1 to 5. That showed in all five heirs that we looked at.
-  Commit 4e3870c7 counts the function's other runs of that epoch too, which are in the step anyway. With 50 calls in each epoch, its test's trial ends after 3 epochs instead of 128. It is not in the product, and its time is not measured.
+  Commit 4e3870c7 counts the function's other runs of that epoch too, which are in the step anyway. With 50 calls in each epoch, its test's trial ends after 3 epochs instead of 128. [It has landed since](late-input.md#the-heirs-trial-of-functions).
 
 ### What stands in the way
 

@@ -15,4 +15,3 @@ Each of these was merged without its changes. `git log --first-parent COMMIT` sh
 | 11a5ebf5 | [Forecasts](forecasts.md) for which a second run finds out whether a call aborts. | Replaced. |
 | fee5e37a, bb69ca98 | Switches for [the way of a cut's parts](outputs-to-followers.md). | For measuring. |
 | f18a4caf, 63bdf790, 4a67bdff | Switches for [the changes to the steps](own-cores.md), and a hand-out in one hop. | For measuring. |
-| 5a1867ab | A shorter trial of new functions in helpers, which [delays each heir](episodes.md). | Not timed. |
