@@ -176,7 +176,9 @@ impl<'a> Choice<'a> {
             let stands_by = group.iter().all(|at| !self.present.contains(&(*at as WorkerIndex)));
             let fits = |owners: &Vec<_>| {
                 let share = largest_share(owners);
-                (is_late && demand.can_carry(share))
+                let is_needed =
+                    self.has_teams && share > FACTOR * equal_share && demand.needs_even(lateness);
+                (is_late && demand.can_carry(share) && !is_needed)
                     || (is_late && self.has_teams && stands_by && share <= FACTOR * equal_share)
                     || demand.has_headroom(share)
                     || (share <= carried && (lateness > tolerated(usual) || stands_by))

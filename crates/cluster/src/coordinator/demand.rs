@@ -15,6 +15,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::choice::tolerated;
 use crate::tuning::TUNING;
 use crate::{Cut, Pace, overload};
 
@@ -39,6 +40,8 @@ struct Strain {
     /// The calls a second, and the largest owner's part of them.
     rate: f32,
     limit: f32,
+    /// That of the latest owner, in seconds.
+    round_trip: f32,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +66,7 @@ pub(super) struct Demand {
     last_running: f32,
     /// The largest owner's part of the partitions.
     share: f32,
+    round_trip: f32,
     strain: Option<Strain>,
     is_strained: bool,
 }
@@ -107,7 +111,7 @@ impl Demand {
 
     /// Takes the largest share of the partitions that an owner has, and the latest owner's round trip in seconds.
     pub(super) fn examine(&mut self, now: Duration, share: f32, round_trip: f32) {
-        self.share = share;
+        (self.share, self.round_trip) = (share, round_trip);
         self.strain.take_if(|it| {
             if self.rate >= EBB * it.rate {
                 it.confirmed = now;
@@ -132,8 +136,9 @@ impl Demand {
     }
 
     fn note_strain(&mut self, now: Duration) {
-        let rate = self.recent_rate(|it| it.calls);
-        self.strain = Some(Strain { at: now, confirmed: now, rate, limit: rate * self.share });
+        let (rate, round_trip) = (self.recent_rate(|it| it.calls), self.round_trip);
+        let limit = rate * self.share;
+        self.strain = Some(Strain { at: now, confirmed: now, rate, limit, round_trip });
     }
 
     /// How much of this the recent epochs had for each second.
@@ -183,6 +188,13 @@ impl Demand {
     /// late machine out, since it would slow all the others.
     pub(super) fn can_carry(&self, share: f32) -> bool {
         self.load() * share <= TUNING.placement.busy as f32
+    }
+
+    /// Whether owners that were about as late as this have been strained. Their own lateness may be why, and a machine
+    /// that is no worse still takes half of one's load. One that may have stopped does not.
+    pub(super) fn needs_even(&self, lateness: f32) -> bool {
+        lateness < TUNING.detection.stall.as_secs_f32()
+            && self.strain.as_ref().is_some_and(|it| lateness <= tolerated(it.round_trip))
     }
 
     /// Whether they would then have room for twice the load, in every respect.

@@ -197,6 +197,10 @@ impl Owners {
             .any(|it| stopped.contains_key(it.machine()) && health.is_in_steps(it));
         // What is only remembered decides who owns, and not whether all do.
         if has_teams {
+            // Calls that pile up cost more than any handover.
+            if self.demand.is_too_much() {
+                self.reputations.end_rests();
+            }
             let is_loaded = self.demand.is_heavy();
             self.reputations.apply(now, health, &mut lateness, usual, is_loaded);
         }

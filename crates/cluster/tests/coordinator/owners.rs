@@ -258,6 +258,22 @@ fn not_even_calls_that_pile_up_widen_the_owners_to_late_machines() {
 }
 
 #[test]
+fn calls_that_pile_up_behind_a_late_owner_bring_in_a_teammate_that_is_as_late_until_they_ebb() {
+    let mut rig = narrow_under(0.14, true);
+    let (pace, team) = (std::mem::take(&mut rig.pace), team_of(&rig, 4));
+    team.iter().for_each(|it| delay(&mut rig, *it, 10));
+    rig.run(3000);
+    assert_eq!(owning(&rig).len(), 4);
+    rig.pace = pace;
+    assert_eq!(rig.run(1000), 1);
+    assert_eq!(team.iter().filter(|it| owning(&rig).contains(it)).count(), 2);
+    rig.pace.is_backlogged = false;
+    assert_eq!(rig.run(10_000), 0);
+    rig.pace.calls /= 5;
+    assert_eq!((rig.run(4000), owning(&rig).len()), (1, 4));
+}
+
+#[test]
 fn a_late_owner_is_replaced_and_the_owners_stay_few_although_epochs_are_long() {
     let mut rig = narrow_under(0.3, false);
     let pace = std::mem::take(&mut rig.pace);
@@ -677,6 +693,17 @@ fn a_machine_that_has_failed_its_turn_still_takes_over_from_one_that_stops() {
     rig.frozen = [2 * pair[0], 2 * pair[0] + 1].map(Node::Worker).into();
     assert_eq!((rig.run(200), rig.home().number), (1, 1));
     assert!(owning(&rig).contains(&pair[1]));
+}
+
+#[test]
+fn a_machine_that_has_failed_its_turn_rests_no_longer_once_calls_pile_up() {
+    let (mut rig, pair) = two_of_a_team();
+    load(&mut rig, 60_000);
+    assert_eq!(take_bad_turns(&mut rig, pair, 3), 2);
+    assert_eq!((rig.run(1000), owning(&rig).contains(&pair[1])), (0, false));
+    rig.pace = Pace { is_backlogged: true, work_micros: 200_000, ..rig.pace };
+    rig.run(1500);
+    assert!(owning(&rig).contains(&pair[1]), "{:?}", owning(&rig));
 }
 
 #[test]
