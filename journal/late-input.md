@@ -23,7 +23,7 @@ The fit also has the gateways, the load's machine and the owners' bytes, and exp
 - **The state costs little.** An engine computed for about a quarter longer for each call than in short runs, on other machines. A handover's recovery took as long as with a small state.
 - **A run on quiet hosts agrees.** With the same 300 GB, 10 s at each rate had a p50 and p99 of 29 and 56 ms.
 
-But the noise set off three things that are ours.
+But the noise set off four things that are ours.
 
 ## Late input went to every worker
 
@@ -41,7 +41,7 @@ That filled the leader's link, more records were late, and it began again.
 
 Hubs, gateways and coordinators still get such a cut at once, which is a sixth of the copies. A view can now reach a slow reader seconds late, behind a large cut. Its worker has it from the hub, and reads quickly if that falls silent.
 
-MEASURED_STALL
+The turns have tests, and their gain is not measured.
 
 ## The log's lead moved for nothing
 
@@ -58,7 +58,18 @@ In the quiet run with reads of cold profiles, four owners' machines became ten, 
 [An epoch counted as backlogged](how-many-owners.md) if one call waited or was refused, or if a gateway had lately seen one shed. Beside a function that the store holds back, that is every epoch. Coordinators do not log which rule fired, so this cause is an inference.
 A backlog must now have a sixteenth as many calls as the epoch ran, and a gateway's word needs a call that has waited for 80 ms. Long epochs and busy engines widen the owners as before.
 
-MEASURED_WIDENING
+With it, 1,000,000 calls a second still widened the owners, though only after 5.7 s on very noisy hosts. We have no run of those hosts without it.
+
+## Strained owners could not widen
+
+In a rehearsal with profiles in use, one peak collapsed with no fault, and 1.6M calls were refused. Two of the four owners lost 2 to 3 cores, and epochs took 250 to 500 ms for ten seconds. Each machine sent at most 68 MB/s, and its engines were a seventh busy.
+
+- **Their teammates were late too,** and a late machine joined only if the engines were three quarters busy. But one that is no later than the owners slows no step further, and takes half of a load.
+  So while a strain is remembered, each team keeps two owners, unless the second is clearly later than the strained owners were, or over 30 ms late.
+- **Both teammates of the worst owner were resting,** after a failed turn each. It stayed for 11 s with 3.1 cores stolen, while they came down to about one. Strain now ends all rests.
+
+Each has a test among the coordinators' scenarios. **Neither has run on virtual machines.**
+They would not have saved a second rehearsal, in which all three machines of one team lost 3 to 5 cores. Its handovers came every second or two, and each began the search for strain anew.
 
 ## Is each handover worth it?
 
@@ -86,17 +97,11 @@ We replayed the recorded steal through other rules. Each quarter second got the 
 
 ## The heirs' trial of functions
 
-[A new function's trial](episodes.md#a-handover) now counts its runs in the step too. With 50 calls in each epoch, it ends after 3 epochs instead of 128.
-
-MEASURED_TRIAL
-
-## Wandering noise
-
-MEASURED_WANDERING
+[A new function's trial](episodes.md#a-handover) now counts its runs in the step too. With 50 calls in each epoch, it ends after 3 epochs instead of 128. An heir's engines had been blocked for 0.2 to 1.4 ms in each of those. We have no trace of a handover with it to show that gone.
 
 ## What stands in the way
 
-1. **A team whose three machines are all noisy,** and a log whose replicas are. The worst owner lost 2.2 cores on average, after the best choice that its team had.
+1. **A team whose three machines are all noisy,** and a log whose replicas are. The worst owner lost 2.2 cores on average, after the best choice that its team had. Only a copy on a fourth machine would help.
 2. **A handover under 250,000 calls a second delays the calls of about 0.4 s,** which is over 1% of a short run. In two traces an epoch took 0.5 to 0.6 times as long as its calls had taken to arrive, so a backlog only halves with each.
    Its opening took 2 to 14 ms. Gateways send again only calls that have run without a reply. We found no part to shorten without a new protocol.
 3. **Nothing of the old rules for slow workers is dead.** [The relief is gone](no-relief.md). CPU probes still find a slow worker where there are no teams, and the tests of the store find a keeper that cannot save, which no handover mends.
