@@ -41,7 +41,14 @@ That filled the leader's link, more records were late, and it began again.
 
 Hubs, gateways and coordinators still get such a cut at once, which is a sixth of the copies. A view can now reach a slow reader seconds late, behind a large cut. Its worker has it from the hub, and reads quickly if that falls silent.
 
-The turns have tests, and their gain is not measured.
+We stopped the log for 200 ms every 4 s, and one build used the turns after every other stop. These are medians of six stops each way, over the 2 s from each. The builds lack link-time optimization.
+
+| without the turns, and with them | MB that the log sent in the first 0.3 s | the worst p99, ms | the mean p50 |
+|---|--:|--:|--:|
+| 96 workers on one quiet machine at 150,000 calls a second, with a lone log behind a link of 1 Gbit/s | 32, **17** | 420, **342** | 97, **81** |
+| 96 workers on noisy virtual machines at 250,000, with all three replicas stopped | not recorded | 478, 448 | 125, 119 |
+
+**On the virtual machines the gain is within the noise,** and no stop led to a second burst of latency there. On the one machine one stop did, without the turns. So we have shown the smaller burst, and not that it ends episodes like that of second 141.
 
 ## The log's lead moved for nothing
 
@@ -98,6 +105,18 @@ We replayed the recorded steal through other rules. Each quarter second got the 
 ## The heirs' trial of functions
 
 [A new function's trial](episodes.md#a-handover) now counts its runs in the step too. With 50 calls in each epoch, it ends after 3 epochs instead of 128. An heir's engines had been blocked for 0.2 to 1.4 ms in each of those. We have no trace of a handover with it to show that gone.
+
+## Wandering noise
+
+[The twelve pretended machines](quick-handovers.md#what-it-gains) ran again with all these changes, on a quiet host and with a store in memory. These are three seeds:
+
+| | | aim |
+|---|--:|--:|
+| p50 against quiet | 0.9, 1.0, 1.0 | 1.3 |
+| p99 against quiet | 2.1, 2.6, 1.8 | 2 |
+| longest gap for a frozen owner, ms | 86, 80, 79 | 60 |
+
+**Both misses remain.** Each run had eight or nine handovers in its minute. A silence must last over 30 ms to count, and the append, the recovery, an epoch and its cut follow.
 
 ## What stands in the way
 
