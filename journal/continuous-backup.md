@@ -40,6 +40,6 @@ A test restores one moment twice, and sends the original's 20 later request IDs 
 
 ## Measured
 
-[The guide](../docs/operations/backup.md#following) has the figures. Following added 4 and 12 ms to the p99 in two pairs, and nothing to the median. The third pair's 111 ms without a follower is unexplained.
+[The guide](../docs/operations/backup-reference.md#following) has the figures. Following added 4 and 12 ms to the p99 in two pairs, and nothing to the median. The third pair's 111 ms without a follower is unexplained.
 On four shared cores that admitted 6,300 calls a second, the worst lag was 4.1 s, and the restored state was 0.9 s old. Not measured: a distant bucket, a large state, and a day's worth of files.
 At 58 bytes of checkpoints and at most 125 of merges for a purchase, 250,000 a second would make up to 46 MB a second, or 4 TB a day. A large merge is copied within one round, so it is the likeliest cause of a lag over 10 s.

@@ -283,7 +283,7 @@ disk can show it. These are the ends of that:
 And these cost time:
 
 - A rebooted replica cannot stand in for a dead one: with one of each, nothing is served until the dead
-  one is back, if only with an empty disk. An operator can [vouch](../docs/operations/deploying.md#replacing-a-replicas-disk) for it.
+  one is back, if only with an empty disk. An operator can [vouch](../docs/operations/deploying-reference.md#replacing-a-replicas-disk) for it.
   That is also the way out if a Kafka node reboots in the seconds before another's new disk has its vote.
 - A broker's note of its registration is not synced. If a power cut takes it, a partition that the third
   node led last waits for that node.

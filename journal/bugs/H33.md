@@ -28,7 +28,7 @@ too, no recovery can be right:
 - It cannot wait by itself. Only a run shows which entities it wrote, so any later call may depend on it.
 
 A further copy, as in the log, would only move that limit. The workers stop with the object's name, and go on once it has been
-[put back from a backup](../../docs/operations/backup.md#repairing-the-store-from-a-backup).
+[put back from a backup](../../docs/operations/backup-reference.md#repairing-the-store-from-a-backup).
 
 **Attacked.** An independent check ran objects that were cut short, extended or shifted, and each was read correctly or refused by name. With a flipped bit in every object, a start, a backup,
 a restore, an export and a purge all worked, and no purged text was left in any object. It also started this build on the store and on a backup of commit 40d9e87. Another cluster's object
