@@ -3,6 +3,7 @@
 //!
 //! Outputs are stored data. A later release must read these formats, and that of the engine's [`Writes`].
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,10 +11,18 @@ use epochwright_assembly::piece;
 use epochwright_engine::{WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::Cut;
 
 const COMPRESSION_LEVEL: i32 = 1;
+
+// Making either runs `cpuid`, for which a virtual machine must stop and ask its host.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("a valid level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// A shard, and an offset in it.
 pub(crate) type Place = (u16, u64);
@@ -58,7 +67,7 @@ pub(crate) fn decode(encoded: Bytes) -> Writes {
 }
 
 pub(crate) fn compress(encoded: &[u8], author: WorkerIndex) -> (Bytes, Seal) {
-    let whole = zstd::bulk::compress(encoded, COMPRESSION_LEVEL).expect("any bytes compress");
+    let whole = COMPRESSOR.with_borrow_mut(|it| it.compress(encoded)).expect("any bytes compress");
     let seal = Seal { bytes: encoded.len(), checksum: xxh3_64(&whole), author };
     (whole.into(), seal)
 }
@@ -66,7 +75,8 @@ pub(crate) fn compress(encoded: &[u8], author: WorkerIndex) -> (Bytes, Seal) {
 /// The reverse of [`compress`]. `None` if the seal is that of other bytes.
 pub(crate) fn decompress(whole: &[u8], seal: Seal) -> Option<Vec<u8>> {
     let is_sound = xxh3_64(whole) == seal.checksum;
-    is_sound.then(|| zstd::bulk::decompress(whole, seal.bytes).expect("a worker compressed it"))
+    let decompress = || DECOMPRESSOR.with_borrow_mut(|it| it.decompress(whole, seal.bytes));
+    is_sound.then(|| decompress().expect("a worker compressed it"))
 }
 
 /// Makes records of at most `record_bytes` from a compressed output.
