@@ -234,6 +234,8 @@ impl Account {
 pub(crate) struct Budget {
     /// Few accounts are ever charged, so a map is cheap.
     accounts: BTreeMap<Name, Account>,
+    /// A charge has exhausted the least budget that any account can have. One preempted run does not.
+    may_be_spent: bool,
     /// Those of the epoch's earlier steps.
     overdrafts: Vec<BudgetKey>,
     /// These have half of their budget for a burst, and half for later calls.
@@ -253,7 +255,7 @@ impl Budget {
             (epoch_wait / 2).clamp(TUNING.budget.per_entity, TUNING.budget.per_function);
         let limits = Limits { per_entity, for_timers: Duration::ZERO };
         let (accounts, overdrafts, shared) = Default::default();
-        Self { accounts, overdrafts, shared, since: now, is_enforced, limits }
+        Self { accounts, may_be_spent: false, overdrafts, shared, since: now, is_enforced, limits }
     }
 
     /// Carries over the overdrafts of the epoch's earlier steps.
@@ -300,6 +302,7 @@ impl Budget {
             u32::try_from(bytes.saturating_sub(TUNING.budget.free_bytes)).unwrap_or(u32::MAX);
         let cost =
             time.saturating_sub(TUNING.budget.free_time) + TUNING.budget.time_per_byte * bytes;
+        let least = self.limits.per_entity / 2;
         for (name, _) in budget_key.accounts(self.limits) {
             if !cost.is_zero() {
                 let account = match self.accounts.get_mut(&name) {
@@ -313,6 +316,7 @@ impl Budget {
                 let [first, second] = account.longest;
                 account.longest = [first.max(cost), second.max(first.min(cost))];
                 account.charged += 1;
+                self.may_be_spent |= account.is_spent(least);
             } else if let Some(account) = self.accounts.get_mut(&name) {
                 account.free += 1;
             }
@@ -334,7 +338,9 @@ impl Budget {
     fn is_unspent(&self, budget_key: BudgetKey) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
-        self.accounts.is_empty() || !self.shares(budget_key).into_iter().any(is_spent)
+        let is_any_spent = || self.shares(budget_key).into_iter().any(is_spent);
+        debug_assert!(self.may_be_spent || !is_any_spent(), "only a charge exhausts an account");
+        !self.may_be_spent || !is_any_spent()
     }
 
     /// Whether a transaction that has a [forecast](super::forecasts) may run.
