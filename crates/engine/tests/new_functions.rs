@@ -12,6 +12,7 @@ use epochwright_engine::{
 
 thread_local! {
     static TRIPS: Cell<u32> = const { Cell::new(0) };
+    static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// An application whose one function returns at once. It is its own monitor and helper too.
@@ -40,6 +41,10 @@ impl Application for Quick {
 }
 
 impl Monitor for Quick {
+    fn elapsed(&self) -> Duration {
+        CLOCK.get()
+    }
+
     fn helpers(&self) -> Option<Box<dyn Helpers>> {
         Some(Box::new(self.clone()))
     }
@@ -62,6 +67,8 @@ impl Line for NoQuestions {
 impl Helper for Quick {
     fn send(&mut self, message: &[u8]) {
         TRIPS.set(TRIPS.get() + 1);
+        // The helper waits so long for a CPU. If that counted as the function's time, other calls would be deferred.
+        CLOCK.set(CLOCK.get() + Duration::from_millis(300));
         self.received = message.into();
     }
 

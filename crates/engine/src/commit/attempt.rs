@@ -324,6 +324,9 @@ impl Attempt {
         }
         let run = runner.run(&self.transaction, mode, is_isolated_retry, |key| view(key, state));
         let (now, cost) = (runner.monitor.elapsed(), stats.cost(self.transaction.function));
+        if runner.slow.was_trial {
+            budget.resume(now);
+        }
         let took = now - budget.since;
         (cost.time, cost.runs) = (cost.time + took, cost.runs + 1);
         let bytes = run.output.max(self.transaction.bytes());

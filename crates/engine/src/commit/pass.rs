@@ -316,6 +316,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         let Checked { verdict, copy, size, output, mut recording, tick, lacks, .. } =
             runner.check(key, header.request, header.is_traced, trace, row);
         let (now, name) = (runner.monitor.elapsed(), (header.order, header.request));
+        if runner.slow.was_trial {
+            self.budget.resume(now);
+        }
         let (took, of_function) = (now - self.budget.since, stats.functions.of(visit.function));
         (of_function.checks, of_function.time) = (of_function.checks + 1, of_function.time + took);
         let with_helpers = took + runner.slow.time.take().unwrap_or_default().used;

@@ -237,6 +237,7 @@ impl SlowRuns {
         let bytes = start.len();
         let at = record.dialogues.start(function, start);
         self.trials[usize::from(function.0)] = Some((self.epoch, self.name));
+        self.was_trial |= !is_slow && !standing.is_suspect() && !root.takes_callees;
         self.spend(function, bytes);
         Place::Dialogue(at)
     }

@@ -167,6 +167,9 @@ pub(crate) struct SlowRuns {
     /// The call that last insisted, in which epoch, and the time before which no other may.
     rest: Option<(RequestHash, Epoch, Duration)>,
     pub(crate) time: Option<HelperTime>,
+    /// The last run or check had a function in a helper only because that is new. Its time is then that of
+    /// the trips, and says nothing about what calls cost.
+    pub(crate) was_trial: bool,
     /// What other workers should know: functions that have stalled a step, each with the trips that it has earned.
     pub(crate) found: Vec<(FunctionId, u32)>,
 }
@@ -190,6 +193,7 @@ impl SlowRuns {
             epoch: 0,
             rest: None,
             time: None,
+            was_trial: false,
             found: Vec::new(),
         }
     }
@@ -257,7 +261,7 @@ impl SlowRuns {
         stays: bool,
         monitor: &dyn Monitor,
     ) {
-        (self.name, self.root, self.stays) = (name, root, stays);
+        (self.name, self.root, self.stays, self.was_trial) = (name, root, stays, false);
         let is_plain = self.standings.get(usize::from(root.0)) == Some(&Standing::default());
         if stays || !(self.is_calm && is_plain) {
             self.begin_slowly(monitor);
