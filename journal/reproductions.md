@@ -59,3 +59,5 @@ That took 30 minutes, at a load average of 50 to 220. **184 held at the first at
 The five scripts about Ceph ran with `--on-kafka` taken out, and held. The two that build a Rust application compiled only its own crate, against the same build's libraries. No verdict or time limit was changed.
 
 [The other 17](one-log.md) need Kafka from the launcher. Fourteen were about Kafka as a log. The three of `feed` and `forward` have tests of the project's own, which that page names.
+
+On 4bee5f10, after the last refusals, 51 of them ran again, and all held at the first attempt. They are the longest ones, both bills, and those about Python, exports, timers and topics.
