@@ -48,6 +48,7 @@ We stopped the log for 200 ms every 4 s, and one build used the turns after ever
 | 96 workers on one quiet machine at 150,000 calls a second, with a lone log behind a link of 1 Gbit/s | 32, **17** | 420, **342** | 97, **81** |
 | 96 workers on noisy virtual machines at 250,000, with all three replicas stopped | not recorded | 478, 448 | 125, 119 |
 
+Those machines confirm the cause. Their leader sent about 45 MB in 2 s, and 132 to 149 in the 2 s of a stop. With the turns it sent 94 to 99, and the rest in the next 2 s.
 **On the virtual machines the gain is within the noise,** and no stop led to a second burst of latency there. On the one machine one stop did, without the turns. So we have shown the smaller burst, and not that it ends episodes like that of second 141.
 
 ## The log's lead moved for nothing
