@@ -72,10 +72,11 @@ A new process lists the store to see that the log is no older, and is not prepar
 | Join while it goes on | Not built. The worker would write to a store that it has not checked. |
 | List only from the log's home view on | Not built. A restored cluster's objects can have lower views, and an old log would miss them. |
 | Skip the rest of each view before the home view (8bb461a4) | Replaced. A quick restart, a cold start and a growth all meet the view that has the objects. It also skipped behind any one checkpoint, which could be a view's oldest. |
-| **Skip the mirrors, and each view behind one worker's checkpoints** | Chosen. |
+| Skip the mirrors, and each view behind one worker's checkpoints | Replaced. It missed a checkpoint whose object that worker had lost ([L510](bugs/L510.md)). |
+| **Skip each view behind one worker's checkpoints, also among the mirrors** | Chosen. |
 
 Every worker has a part of each announced checkpoint. So the skim misses only a checkpoint that some workers have yet to store, which loses no more than the moment before that was taken.
-It takes about one page for each large view. A service that lists in no order, or ignores `start-after`, is listed whole. So is the store of a worker with `--store-limit`, which needs the size.
+It takes about two pages for each large view. A service that lists in no order, or ignores `start-after`, is listed whole. So is the store of a worker with `--store-limit`, which needs the size.
 Ceph follows `start-after`, also under a prefix. Its pages can be short: ours had 936 names.
 
 **Neither skip ran in a worker at first.** A wrapper that had come at the same time did not pass it on, and the trait's default lists everything. All tests passed, and we took 22 to 29 s on 300 GB for a few slow pages. The test now has a worker's wrappers.

@@ -7,8 +7,6 @@ use epochwright_cluster::{Checkpoint, ViewNumber};
 use epochwright_engine::{Epoch, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::Listed;
-
 /// Counts one writer's compactions, from 0.
 pub(crate) type JobNumber = u64;
 
@@ -116,24 +114,6 @@ impl ObjectName {
 /// The name that a [listed](crate::Listed) file has, or will have once its PUT is finished.
 pub(crate) fn without_put_number(listed: &str) -> &str {
     listed.split_once('#').map_or(listed, |(name, _)| name)
-}
-
-/// Where a [skim](crate::ObjectStore::skim) may go on after these sorted names: behind the mirrors, or behind a view of which
-/// they have all of one worker's checkpoints. Every worker has a part of each announced checkpoint.
-pub(crate) fn skip_after(listed: &[Listed]) -> Option<String> {
-    let text = &listed.last()?.name;
-    let (last, (view, _)) = (ObjectName::of_listed(text)?, text.split_once("-w")?);
-    if text.starts_with(MIRROR) {
-        return Some(format!("{MIRROR}x"));
-    }
-    let names = listed.iter().rev().take_while(|it| it.name.starts_with(view));
-    let is_checkpoint = |it: &ObjectName| matches!(it.origin, Origin::Checkpoint { .. });
-    let mut checkpoints =
-        names.filter_map(|it| ObjectName::of_listed(&it.name)).filter(is_checkpoint);
-    // A worker's checkpoints sort before its merged objects.
-    checkpoints
-        .any(|it| it.view == last.view && (it.worker != last.worker || !is_checkpoint(&last)))
-        .then(|| format!("{view}-x"))
 }
 
 const MIRROR: &str = "mirror-";

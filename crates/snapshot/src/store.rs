@@ -33,7 +33,7 @@ pub trait ObjectStore: Send + Sync + 'static {
     /// Every object, in any order.
     async fn list(&self) -> Result<Vec<Listed>, Error>;
 
-    /// The same, but it may leave out the mirrors, and all of each view except one worker's checkpoints.
+    /// The same, but it may leave out all of each view except one worker's checkpoints and their mirrors.
     /// A wrapper that does not pass it on lists everything.
     async fn skim(&self) -> Result<Vec<Listed>, Error> {
         self.list().await

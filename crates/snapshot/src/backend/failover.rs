@@ -41,7 +41,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::advance::Advance;
 use super::read_window::ReadWindow;
 use crate::insistent::insist;
-use crate::name::skip_after;
+use crate::name::{ObjectName, Origin};
 use crate::store::SAMPLE;
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part, claim};
@@ -489,6 +489,21 @@ impl Failover {
     }
 }
 
+/// Where a [skim](ObjectStore::skim) may go on after these sorted names: behind a view of which they have all of one worker's
+/// checkpoints. Every worker has a part of each announced checkpoint. Mirrors are skimmed in the same way, in case that part is lost.
+fn skip_after(listed: &[Listed]) -> Option<String> {
+    let text = &listed.last()?.name;
+    let (last, (view, _)) = (ObjectName::of_listed(text)?, text.split_once("-w")?);
+    let names = listed.iter().rev().take_while(|it| it.name.starts_with(view));
+    let is_checkpoint = |it: &ObjectName| matches!(it.origin, Origin::Checkpoint { .. });
+    let mut checkpoints =
+        names.filter_map(|it| ObjectName::of_listed(&it.name)).filter(is_checkpoint);
+    // A worker's checkpoints sort before its merged objects.
+    checkpoints
+        .any(|it| it.view == last.view && (it.worker != last.worker || !is_checkpoint(&last)))
+        .then(|| format!("{view}-x"))
+}
+
 /// Waits for a time that may move on meanwhile.
 async fn reach(deadline: impl Fn() -> Instant) {
     while Instant::now() < deadline() {
@@ -645,6 +660,9 @@ mod tests {
         for newest in [
             "v000447-w000-e000000000900.checkpoint",
             "v000448-w095-e000000000900.checkpoint",
+            // Their objects are lost.
+            "mirror-v000447-w000-e000000000900.checkpoint",
+            "mirror-v000448-w003-e000000000900.checkpoint",
             "v1000000-w000-e000000000900.checkpoint",
             // Another history, such as that of a restored cluster.
             "v000001-w000-e000000000900.checkpoint",
@@ -652,7 +670,7 @@ mod tests {
         ] {
             let names = ["v000030-w000-j00000000-0000.merged", newest];
             let (epoch, pages) = inspect(&names, true).await;
-            assert!(epoch == 900 && pages <= 16, "{newest}: epoch {epoch} after {pages} pages");
+            assert!(epoch == 900 && pages <= 22, "{newest}: epoch {epoch} after {pages} pages");
             let (epoch, pages) = inspect(&names, false).await;
             assert!(epoch == 900 && pages > 800, "{newest}: epoch {epoch} after {pages} pages");
         }
