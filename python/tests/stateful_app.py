@@ -153,6 +153,7 @@ C_NUMBER, RLOCK = ctypes.c_int(), threading.RLock()
 READER, RECORDS = csv.reader(["a", "b"]), csv.DictReader(["a", "b"], ["name"])
 BEHIND = {"a": 1}
 SHOWN, HIDDEN = types.MappingProxyType(BEHIND), types.MappingProxyType({"a": []})
+SHOPS = [types.SimpleNamespace(value=n) for n in range(300)]
 QUEUES = [OrderedDict(size=n) for n in range(300)]
 TABLE, NESTED, HEAP, NUMBERS = {"a": 1, "b": 2}, ({"rows": []},), [1, 2], {8, 1, 1024, 65}
 RATES = defaultdict(int, gone=0, a=50, b=30, c=20)

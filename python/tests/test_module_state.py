@@ -21,12 +21,14 @@ CHANGES = [
     ("TABLE['a'] -= 1", "TABLE", "app.TABLE"),
     ("TABLE.update(dict.fromkeys(range(100)))", "TABLE", "app.TABLE"),
     ("TABLE['a'] = TABLE.pop('a')", "TABLE", "app.TABLE"),
+    ("del TABLE['a']", "TABLE", "app.TABLE"),
     ("TABLE.clear()", "TABLE", "app.TABLE"),
     ("NESTED[0]['rows'].append(1)", "NESTED", "app.NESTED"),
     ("NUMBERS.update(range(1000))", "NUMBERS", "app.NUMBERS"),
     ("NUMBERS.pop()", "NUMBERS", "app.NUMBERS"),
     ("RATES['unknown']", "dict(RATES)", "app.RATES"),
     ("RECENT.move_to_end('a')", "RECENT", "app.RECENT"),
+    ("RECENT['a'] = 5", "RECENT", "app.RECENT"),
     ("heapq.heappush(HEAP, 0)", "HEAP", "app.HEAP"),
     ("QUEUE[100] = -1", "QUEUE", "app.QUEUE"),
     ("COUNTS['a'] += 1", "COUNTS", "app.COUNTS"),
@@ -65,6 +67,9 @@ CHANGES = [
     ("ROWS[4321]['price'] = 0", "ROWS[4321]", "app.ROWS"),
     ("FEES[7]['fr']", "dict(FEES[7])", "app.FEES"),
     ("ZONES[7][0] = 0", "ZONES[7]", "app.ZONES"),
+    ("ZONES['x'].append(1); ZONES['y']", "dict(ZONES)", "app.ZONES"),
+    ("ZONES['x']; ZONES[5] = [0]; ZONES['y']", "dict(ZONES)", "app.ZONES"),
+    ("SHOPS[7].value = 0", "SHOPS[7]", "app.SHOPS"),
     ("QUEUES[7]['size'] = 0", "QUEUES[7]", "app.QUEUES"),
     # Python's own objects, and a library's collections and decorators.
     ("WAITING.put(1)", "WAITING.qsize()", "app.WAITING"),
@@ -172,6 +177,8 @@ def test_a_change_aborts_and_is_never_seen(run: Run, change: str, show: str, nam
     ("row", "name"),
     [
         ("ROWS[7]['price']", "app.ROWS"),
+        ("FEES[7]['de']", "app.FEES"),
+        ("SHOPS[7].value", "app.SHOPS"),
         ("ZONES[7][0]", "app.ZONES"),
         ("QUEUES[7]['size']", "app.Q"),
     ],
@@ -406,3 +413,37 @@ PRICES, CODES = (0,) * 400_000, frozenset(range(400_000))
     with up(app, tmp_path / "data", workers=1) as cluster, Client(cluster.gateways) as client:
         with refused("app.STOCK"):
             client.entity("till", "a").sell()
+
+
+PLAIN_USES = """
+import datetime, decimal, json, logging, math, os, re, sys
+from epochwright import Entity
+
+PRICES = {"tea": 100}
+
+class Till(Entity):
+    date: datetime.date | None = None
+
+    def price(self, keeps: bool) -> int:
+        from .fees import FEE
+        self.date = datetime.date(2020, 1, 1) + datetime.timedelta(math.floor(1.5))
+        logging.getLogger("shop").info(json.dumps(datetime.timezone.utc, default=str))
+        print(re.compile("a", re.I), decimal.Decimal(1), os.fspath("a"), file=sys.stderr)
+        setattr(self, "date", None)
+        PRICES["tea"] -= FEE * keeps
+        return PRICES["tea"] - FEE
+"""
+
+
+def test_a_relative_import_or_a_plain_use_of_python_is_no_change_and_hides_none(
+    tmp_path: Path,
+) -> None:
+    (shop := tmp_path / "shop").mkdir()
+    for name, text in {"__init__": "", "fees": "FEE = 1", "app": PLAIN_USES}.items():
+        (shop / f"{name}.py").write_text(text)
+    with up(shop / "app.py", tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        till = client.entity("till", "a")
+        for _ in range(3):
+            assert till.price(keeps=False) == 99
+            with refused("shop.app.PRICES"):
+                till.price(keeps=True)

@@ -45,6 +45,8 @@ CASES = [
         models("A | B", A=OPTIONAL, B=CENTS),
         NO_TAGS,
     ),
+    (models("A | B", A=NEEDED, B=CENTS), "B(cents=5)", models("A", A=OPTIONAL), NO_TAGS),
+    (models("B | A", A=CENTS, B=CENTS), "B(cents=5)", models("A | B", A=CENTS, B=CENTS), NO_TAGS),
     (models("B", B=CENTS), "B(cents=5)", models("A | B", A=CENTS, B=CENTS), NO_TAGS),
     (models("B", **FLOATS), "B(cents=1.5)", models("A | B", **FLOATS), NO_TAGS),
     (

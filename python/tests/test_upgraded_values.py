@@ -255,6 +255,28 @@ def test_each_step_through_a_plain_type_must_be_declared(
         assert run("upgrade", file, "--check", "--dir", files.data).returncode == 0
 
 
+@pytest.mark.parametrize(
+    "old, value, written, edited",
+    [
+        ("float", "1.5", "round(it * 100)", "round(it * 1000)"),
+        ("str", "'gold'", "{'gold': 2}[it]", "{'gold': 3}[it]"),
+    ],
+)
+def test_an_edit_in_a_conversions_own_body_is_seen(
+    tmp_path: Path, old: str, value: str, written: str, edited: str
+) -> None:
+    def converting(result: str) -> str:
+        conversion = f"def to_int(it: {old}) -> int: return {result}"
+        return source(conversion, "1", "int", False, ", convert=[to_int]")
+
+    files = Files(tmp_path)
+    first = files.make(source("", value, old, False))
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert not files.upgrade(converting(written))
+        assert "conversion` has other code" in files.upgrade(converting(edited), "--check")
+
+
 def test_an_edit_of_a_conversion_must_be_declared_while_values_need_it(tmp_path: Path) -> None:
     def converting(limit: int, more: str = "") -> str:
         code = f"LIMIT = {limit}\ndef is_over(it): return it > LIMIT\n"

@@ -70,7 +70,7 @@ impl Gateway {
     }
 }
 
-fn until(seconds: u64, rest: &str) -> String {
+pub(crate) fn until(seconds: u64, rest: &str) -> String {
     format!("until:{}:{rest}", now() + seconds)
 }
 

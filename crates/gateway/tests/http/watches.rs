@@ -17,7 +17,7 @@ use tokio_rustls::TlsConnector;
 use crate::client::{Client, eventually, line, summary};
 use crate::cluster::Cluster;
 use crate::issuer::{Issuer, now};
-use crate::users::{FORBIDDEN, Gateway, SERVICE};
+use crate::users::{FORBIDDEN, Gateway, SERVICE, until};
 
 /// The replies of a stream of server-sent events.
 struct Replies(Incoming, String);
@@ -211,6 +211,9 @@ async fn the_public_goes_on_through_an_upgrade_but_gets_nothing_from_a_function_
 
     gateway.1.change(|state| state.upgrade("next", &[SIGNED_IN]));
     assert_eq!(gateway.say(ada).await, RETRY);
+    let call = line(until(60, "batch"), "k").replace("say", "open");
+    let batch = gateway.send(ada, "POST /v1/batch", "", &call).await;
+    assert_eq!(batch.json()["error"]["code"], "unavailable");
     assert_eq!(gateway.say(SERVICE).await, "200 committed");
     for watch in public.iter_mut().chain([&mut own]) {
         assert_eq!(watch.result().await["calls"], 2);
