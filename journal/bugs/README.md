@@ -59,6 +59,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L48](L48.md) | `backup --keep` deleted the kept backups' files if a listing was empty | fixed |
 | [L180](L180.md) | b852ea0f took this build's first append for damage, on all three replicas | fixed |
 | [L450](L450.md) | New events in an older copy of a topic could be trimmed | fixed |
+| [L510](L510.md) | An old log passed if the first worker's later objects were lost | fixed |
 
 ## Wrong answers
 
@@ -197,6 +198,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W201](W201.md) | A call whose first import was in a helper aborted with `too_deep` | fixed |
 | [W450](W450.md) | An export by another version printed its own defaults | fixed |
 | [W451](W451.md) | A client's whole float arrived as an enum's integer variant | fixed |
+| [W510](W510.md) | A function cannot catch the failed import of one of the application's modules | open |
 
 ## Security
 
