@@ -21,4 +21,4 @@ Older entries use words that the code no longer does. [words.md](words.md) trans
 | Operating | [a local cluster](local-cluster.md), [diagnosis by function](diagnosis.md), [moving partitions](moving-partitions.md), [upgrades](upgrades.md) [and what is in flight in one](in-flight.md), [the version of an executable](executable-version.md) [and of a Python bundle](python-bundle.md), [control records that can grow](control-encoding.md), [backups](backup.md), [continuous backup](continuous-backup.md), [export](export.md), [import, feed and Parquet](import.md), [stored names](stored-names.md), [security](security.md), [named tokens](named-tokens.md), [end users](end-users.md) [and a check of them and of watches](users-and-watches-check.md), [keyed hashes](secret.md), [containers](deployment.md), [the TypeScript client and the load tool](user-tools.md), [faults at the edges](edges.md) |
 | Failures | [fencing](fencing.md), [detection](failure-detection.md), [suspicion](suspicion.md), [one failure detector](one-detector.md), [objects that hang](same-object.md), [a store that is too busy](busy-store.md), [a store that is slow in part](partly-slow-store.md), [relieving a slow machine](relief.md) [and what replaced that](no-relief.md), [rollback](rollback.md), [trails](trails.md), [shared reads](shared-reads.md), [mirrors](mirrors.md), [spilled redo logs](spilled-redo-logs.md), [recorded outputs](recorded-outputs.md), [one append for a commit](one-append.md), [the parts of a cut](parts-of-a-cut.md), [the commit path and a lost zone on separate machines](commit-path.md), [hot standbys](standbys.md), [loading standbys before a move](standbys-first.md), [standbys and shared memory on real clusters](real-swaps.md), [owners on the best machines](owners.md) [and a check of them](handovers-check.md), [what a handover costs](handover-cost.md), [copies from peers](copies-from-peers.md), [a frozen gateway](frozen-gateway.md), [bad code](bad-code.md), [bad input](bad-input.md), [slow calls](slow-calls.md), [slow functions in helpers](slow-functions.md) [and their check](slow-functions-check.md), [one record for suspects](suspects.md) |
 | Operating | [a local cluster](local-cluster.md), [diagnosis by function](diagnosis.md), [moving partitions](moving-partitions.md), [upgrades](upgrades.md) [and what is in flight in one](in-flight.md), [the version of an executable](executable-version.md) [and of a Python bundle](python-bundle.md), [control records that can grow](control-encoding.md), [backups](backup.md), [continuous backup](continuous-backup.md), [export](export.md), [import, feed and Parquet](import.md), [stored names](stored-names.md), [security](security.md), [named tokens](named-tokens.md), [end users](end-users.md) [and a check of them and of watches](users-and-watches-check.md), [keyed hashes](secret.md), [containers](deployment.md), [the TypeScript client and the load tool](user-tools.md), [faults at the edges](edges.md), [an idle cluster's bill](idle-bill.md) |
-| Checking | [the bugs and their fixes](bugs/README.md), [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [the data of earlier builds](old-data.md), [an independent check](promise-check.md), [one of the log and of old data](log-and-old-data-check.md), [one of the shorter commit path](short-path-check.md), [one of transfers and extra readers](transfers-check.md), [the reproductions, run again](reproductions.md), [after the outside review](outside-review.md), [a review of changes made side by side](round-review.md), [a reading of the last changes and of rewritten tests](last-reading.md), [the test rig and the product](layout.md), [how long the tests take](test-time.md), [untying the cluster crate](cluster-structure.md), [standard words](words.md), [the documents](documents.md), [work that outlives its future](dropped-futures.md) |
+| Checking | [the bugs and their fixes](bugs/README.md), [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [the data of earlier builds](old-data.md), [an independent check](promise-check.md) [and one of the newest promises](last-promise-check.md), [one of the log and of old data](log-and-old-data-check.md), [one of the shorter commit path](short-path-check.md), [one of transfers and extra readers](transfers-check.md), [the reproductions, run again](reproductions.md), [after the outside review](outside-review.md), [a review of changes made side by side](round-review.md), [a reading of the last changes and of rewritten tests](last-reading.md), [the test rig and the product](layout.md), [how long the tests take](test-time.md), [untying the cluster crate](cluster-structure.md), [standard words](words.md), [the documents](documents.md), [work that outlives its future](dropped-futures.md) |
