@@ -69,6 +69,12 @@ fn any_other_change_is_named() {
     all_say(refusals!(r#""A""#, [#[value] enum T { A, B }] => [#[value] enum T { A }]), "`T::B` is gone");
     all_say(refusals!("1", [#[value] struct Row(u8); type T = Row;] => [#[value] struct Seat(u8); type T = Seat;]),
         "is now `Seat`");
+    all_say(refusals!("[1,2]",
+        [#[value] struct Row(u8); #[value] struct Seat(u8); type T = (Row, Seat);] =>
+        [#[value] struct Row(u8); #[value] struct Seat(u8); type T = (Seat, Row);]), "has changed its place");
+    all_say(refusals!(r#"{"row":1}"#, [#[value] struct T { row: u8 }] => [type T = BTreeMap<String, u8>;]), CHANGED);
+    all_say(refusals!(r#"{"row":1}"#, [type T = BTreeMap<String, u8>;] => [#[value] struct T { row: u8 }]), CHANGED);
+    all_say(refusals!("1", [type T = u8;] => [type T = ShiftedStage;]), CHANGED);
     all_say(refusals!("1", [type T = Stage;] => [type T = u8;]), CHANGED);
     all_say(refusals!(r#""A""#, [type T = String;] => [#[value] enum T { A, #[serde(other)] B }]), CHANGED);
     all_say(refusals!(r#"{"a":1}"#,
@@ -157,6 +163,45 @@ fn an_edit_that_few_values_show_is_refused_while_a_value_needs_the_conversion() 
     cluster.take(converting!(|it: u32| -> bool { it > 40 })).needs_declaration(edited(), UNSEEN);
     cluster.set("true");
     assert_eq!(cluster.take(edited()).get(), "true");
+}
+
+#[test]
+fn an_edit_of_a_sorted_maps_conversion_is_refused_too() {
+    macro_rules! converting_with {
+        ($method:ident) => {{
+            fn convert(it: String) -> String {
+                it.$method()
+            }
+            map_version!(#[field(convert = [convert])] it: u8 => String)
+        }};
+    }
+    Cluster::new(map_version!(it: u8 => String), r#"[0,"Bo"]"#)
+        .take(converting_with!(to_lowercase))
+        .needs_declaration(converting_with!(to_uppercase), UNSEEN);
+}
+
+#[test]
+fn a_type_that_decodes_itself_keeps_its_reading() {
+    macro_rules! money {
+        ($unit:literal) => {
+            #[value]
+            #[serde(into = "u64", from = "u64")]
+            struct T {
+                cents: u64,
+            }
+            impl From<T> for u64 {
+                fn from(it: T) -> Self {
+                    it.cents / $unit
+                }
+            }
+            impl From<u64> for T {
+                fn from(it: u64) -> Self {
+                    Self { cents: it * $unit }
+                }
+            }
+        };
+    }
+    all_say(refusals!("5", [money!(100);] => [money!(10);]), "same_types_as");
 }
 
 /// As if the code that reads the stored value had been another.
