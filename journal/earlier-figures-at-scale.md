@@ -686,3 +686,72 @@ Each fault came during a peak. Pauses count whole intervals of 50 ms. Each cell 
 | A zone is cut off for 30 s, with the log's leader, a gateway and a third of the store. | **62,650**, 400 | 1,000 | **78,119, 2,114** | **6.9M, 473,000** |
 
 The slow machine's workers were all out after 1.8 and 1.7 s, where the target is 3. From 3 s on, the median interval had a p50 of 63 and 66 ms, and a p99 of 80 and 84, which is as usual.
+
+## Commit 2660dcc3
+
+These ran on other VMs than the later ones, with quieter hosts.
+
+### Its short sale
+
+Each run is 30 s at 250,000 calls a second on 96 workers, with only the 9.8M entities that it touches and no profiles. The builds took turns on the same VMs, each time with an empty cluster.
+[The limit](../docs/benchmarks/where-the-time-goes.md#the-limit) is the lowest that was measured around each run. The target for the p99 is 50 ms, or twice the limit where that is more.
+
+| p50 / p99, ms | b852ea0f | its limit | 2660dcc3 | its limit | its target | its handovers |
+|---|--:|--:|--:|--:|--:|--:|
+| first turn | 117 / **518** | 5.8 / 17 | 34 / **69** | 6.1 / 23 | 50 | 1 |
+| second | 121 / **439** | 6.0 / 33 | 30 / **94** | 5.3 / 33 | 66 | 1 |
+| third | 86 / **292** | 5.9 / 45 | 35 / **95** | 5.6 / 43 | 86 | 1 |
+
+The median run is 3.4 times quicker than b852ea0f's at p50, and 4.7 times at p99. **It misses the target:** its p99 is 2.2 to 3.0 times its limit.
+The owners were 32 workers on four machines, except in the third run's first half second. In the last two runs, the slowest calls came in the half second around the handover.
+
+**Other VMs give other figures.** On three other sets, thirteen runs of builds from the same day had a p99 of 64 to 271 ms. [The journal](where-the-time-goes.md#with-the-changes-for-episodes-and-for-a-million-calls) has every run, and shows where the time went.
+
+### Higher rates, and changes of size
+
+Each of these ran once, with the same small state.
+
+| | p50 / p99, ms | |
+|---|--:|---|
+| 1,000,000 calls a second for 12 s, where the limit was 7.7 / 49 | 696 / **5,177** | It answered 775,000 a second, and **refused 5.2M of 12M at first**. 288,000 lost their connection. |
+| Shrinking to 48 workers and growing back, in a minute at 250,000 a second | 86 / **4,186** | Shrinking took 3.3 s, and growing 13. Growing **refused 1.0M calls**. |
+
+The second row is from a build before [copies from peers](copies-from-peers.md) were paced, which is meant to end those refusals. It has not been repeated on these machines.
+
+### Its whole sale
+
+The target is twenty minutes with 300 GB and five faults, in which 1% of the calls read or rewrite a profile. Each minute has a peak of 250,000 calls a second for 10 s, and 55,000 a second otherwise.
+**The cluster failed this test.** [The journal](whole-sale.md#with-teams-and-profiles-in-use) has the commands, and the causes that we know.
+
+The fans' 300 GB of profiles loaded in 19 minutes, with no help and no eviction. They compress well in the log, and random text is slower.
+
+**With the calls to profiles, we stopped the sale after four minutes.** A profile that was not in memory took 8 to 50 s to fetch, and most reads were refused. So were most purchases of each peak, whose p99 reached 11 to 13 s. That run's replies were not checked.
+
+We then ran thirteen minutes without those calls, on the same cluster and with nobody's help. The hosts were noisy, and the limit before the run was 13 / 99 ms. That makes the targets for the p99 198 ms, and 396 in a minute with a fault.
+
+| | |
+|---|--:|
+| p50 | 97 ms |
+| p99 | **13 s** |
+| calls that got `retry` first, of 68M | **6.1M** |
+| calls of the sale without a final reply | 0 |
+| replies that differ from the model, of 120M | 0 |
+| closing reads that were answered, of 521,000 | **about 7,000** |
+
+The closing reads fetch profiles too, so we ended them after 90 s. The check therefore failed, and the final state was hardly compared with the model.
+
+| minute | fault, during its peak | p99, ms | longest pause | refused |
+|--:|---|--:|--:|--:|
+| 1 | | **330** | 150 | **1** |
+| 2 | An owner's machine loses two thirds of its time for 40 s. | 227 | 100 | **5** |
+| 3 | | **1,450** | 350 | 0 |
+| 4 | Another goes silent and loses power, for 10 s. Its two teammates are noisy, and it never rejoins. | **16,712** | **900** | **1.1M** |
+| 5 | | **311** | 350 | **4** |
+| 6 | Four of the store's machines are slow, for two minutes. | 311 | 500 | **8** |
+| 7 | The same. | **6,390** | 800 | **1.0M** |
+| 8 | | **385** | 200 | **10,685** |
+| 9 | The log's leader is frozen for 10 s. | **510** | **500** | 0 |
+| 10 | | 198 | 150 | 0 |
+| 11 | A zone is cut off for 30 s, with the log's leader and an owner. Its workers never rejoin. | **2,523** | **2,150** | **15** |
+| 12 | The last machine of a team stalls by itself, and is evicted. | **23,462** | **16,850** | **2.4M** |
+| 13 | Only 48 workers are left. | **3,883** | 850 | **1.6M** |

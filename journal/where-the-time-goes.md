@@ -612,7 +612,7 @@ The benchmark then sent each refused call again after 20 ms, until its machine s
 
 ## With quick handovers, and outputs sent to the followers
 
-Release builds of 2660dcc3 and b852ea0f took turns on a fifth set of machines, the old one first. [The benchmarks](../docs/benchmarks/many-machines.md#the-sale-beside-the-limit) have the figures of both. Every check passed, and no call was refused.
+Release builds of 2660dcc3 and b852ea0f took turns on a fifth set of machines, the old one first. [The benchmarks](earlier-figures-at-scale.md#its-short-sale) have the figures of both. Every check passed, and no call was refused.
 The limit was measured for 3 s each time. The whole sale was loading on other VMs meanwhile, which may have shared their hosts. We copied programs to the machines during b852ea0f's first run, so that run may be too slow.
 
 | | p50 / p99, ms | its lowest limit | times that | p99 of its median 100 ms | its slowest moment |

@@ -260,7 +260,7 @@ No whole sale has run since teams, held replies, rows on disk and copies from pe
 2. What is each minute's p99, and what do reads and rewrites of profiles cost the purchases?
 3. How does the same build compare with b852ea0f, in turns on 25 other machines?
 
-[The benchmarks](../docs/benchmarks/many-machines.md#the-whole-sale) have the figures of each minute. The build was 2660dcc3. The sale and [the turns](where-the-time-goes.md#with-quick-handovers-and-outputs-sent-to-the-followers) took 251 core-hours.
+[The earlier figures](earlier-figures-at-scale.md#its-whole-sale) have each minute. The build was 2660dcc3. The sale and [the turns](where-the-time-goes.md#with-quick-handovers-and-outputs-sent-to-the-followers) took 251 core-hours.
 **The load passed. The sale failed with profiles in use, and missed its targets without them.** No reply that we checked was wrong.
 
 ### How it ran
@@ -437,3 +437,238 @@ The last whole sale failed, and its causes are known only in part. They need 300
 7. How does the final build compare with b852ea0f, in turns?
 
 One cluster answers all of them, since loading the store takes longer than any other test.
+
+[The benchmarks](../docs/benchmarks/many-machines.md#the-whole-sale) have the machines and each minute's figures. The cluster took about 600 core-hours.
+**The sale now ends with nobody's help, and every reply is right. It misses its p99 in 19 minutes of 20, because its peaks overload these hosts.**
+
+### The store, and the load
+
+The last store had its S3 gateways, its data and the bucket's index on the same small machines. This time twelve machines had the gateways and the index, and 72 with two cores had only data, in a CRUSH class of their own.
+**That was a wrong guess.** At 215 GB the load all but stopped for three minutes. One shard of the index, on a machine that lost 30% of its time, had 250 operations waiting for its lock, with listings among them. The machines with the data were 90% idle.
+Workers copied their late requests to all twelve gateways, which then took the index's CPU time too.
+
+We moved the index by hand to the six machines of data that had lost least. The load then ran at 330 MB/s instead of 250, and ended after 1,220 s. [Late requests are now copied once](stuck-rejoin.md). No load has run since that change.
+In the sale, checkpoints came every 3 s, and a part took 0.7 s. So **checkpoints had been waiting for the index**, at least on this store.
+
+We also replaced one gateway's machine, which had lost 2.6 cores of four for a quarter of an hour, and twice chose a quieter one for the generator. We kept all machines of the workers and of the log, however noisy.
+
+### Short sales on that data
+
+| build | run | p50 / p99, ms | |
+|---|---|--:|---|
+| 435be774 | 20 s with one peak, and no calls to profiles | 29 / 56 | So large state is not what made the p50 high. [The hosts did](late-input.md). |
+| | 1% rewrites | 38 / 126 | Nothing was refused. |
+| | 1% reads | 80 / 1,779 | Fetches took 0.7 s. Waiting reads counted as a backlog, so the owners widened to ten machines. No flow was throttled. |
+| with [hints](cold-reads.md) | 270 s with 1% of both, a power cut, a slow store and a lost zone | 54 / 5,906 | Fetches took 25 ms, and everyone rejoined. But one peak with no fault refused 1.6M calls, and throttled all three functions. |
+| | 45 s, with a peak every 15 s | 11,207 / 36,635 | All three machines of a team lost 3 to 5 cores. It made 50 views, and did not recover. **Its check failed.** |
+
+In that last run we gave up 3.2M open calls, with `--finish-within`. The check then called 3,826 replies wrong, and found 3,713 more charges than tickets. An abandoned call may have run, and the model leaves it out.
+We went through the history. It has 5,948 replies of `sold` with no answered sale before them, on 3,777 seats. **Each had an abandoned purchase of its seat that was sent earlier**, and none of those seats was sold again. We did not trace the tickets apart from that.
+
+A machine that we restarted during the load had its copies after 4 s, and then listed the store for 66 to 78 s. That confirmed the cause of the failed rejoins, and showed that the first fix never ran. The final build listed it in 1 to 12 s.
+
+**Each new build cost three to four minutes without commits.** `upgrade` reads all 300 GB to check them, although no type had changed. That saturated the store, and one worker was evicted in the first upgrade, and six in the last. They rejoined by themselves.
+
+### The twenty minutes
+
+    MEASURE_FLAGS="--duration 20m --trace 125s-155s --save FILE"
+    BENCH_FLAGS="sale --threads 6 --wallets-of big --fans 9M --profile-bytes 33400 --profile-copies 64 --profile-share 0.01
+        --waves 55k:20s,250k:10s,55k:30s --timeline 50ms --history FILE --history-memory 10000M --give-up-after 400s
+        --finish-within 150s --closing-reads 50k"
+
+It ran once. The check trusts the first reply that shows each balance or profile. All 160,241 closing reads were answered, in about 10 s. The store held 390 to 434 GB, and no worker passed 2,100 MiB.
+
+**Three faults did not go as planned.** Each machine asked whether it was the target at the same moment at which the target acted. So two owners were slowed, and both the leader and its successor were frozen. Ask a few seconds before acting.
+The silent machine was cut off 9 s late, amid a view every second, and we do not know whether it was still an owner. So we added a frozen leader in minute 19, and a silent owner in minute 20.
+
+| second | what happened |
+|--:|---|
+| 141 | No fault. Owners lost 1.5 to 2 cores, and epochs grew from 19 to 110 ms. The owners widened three times in 6 s and narrowed again each time, and the wide epochs took 90 to 230 ms. This is the traced peak. |
+| 201 | **Two slow owners.** The peak was about as bad as the one before. |
+| 440 | No fault yet. Hosts took up to 3.7 cores, and the peak failed, with 30 views in that minute. |
+| 452 | **The silent machine** was back at 463, listed the store in 12 s, and was a member at 548. We did not trace the rest of that wait. |
+| 533 | **The slow store:** four machines, one with an S3 gateway and none with the index, lost two thirds of their time and had 50 disk operations a second. Only 82 purchases were refused, and nobody was evicted. But fetches took 2 to 10 s, and checkpoints came 30 s apart. |
+| 680 | No fault, 27 s after the store was well. The peak failed while fetches were still slow. |
+| 743 | **Two replicas frozen.** Commits paused for 11 s, and the backlog took 15 s more. |
+| 923 | **The zone.** The peak was already slow. The longest pause was 1.1 s, but the 64 workers that were left could not carry the peak, and the next one failed too, while the zone was copied back. |
+| 1103 | **The frozen leader** paused commits for 300 ms. Calls took up to 1.9 s, and none was refused. |
+| 1170 | **The silent owner** was replaced at once. The slowest calls took about 200 ms. |
+
+The turns with b852ea0f followed at once, in quieter minutes. A last short run was to lose an owner and then a zone. That machine had handed over 7 s before it was cut off, so only the zone counts.
+
+### The next limit
+
+On these hosts, 500,000 calls a second hold on four owners, and 750,000 collapse to 480,000. The gateways then had 2.8 to 3.4 of their four cores busy or stolen, and a call spent 236 ms in one before its append, against 88 in all steps.
+Refusing is much of their work: the generator sent 238 MB/s, where the calls alone need about 90. No machine of workers or of the log was much more than half busy. We took no profile of a gateway, and did not try more of them.
+
+With 24 machines, eight were owners at the least, and each step met more noise. At 1,000,000 a second, the bare limit itself took 125 / 465 ms or more, so those machines could not have carried it in any design.
+With all 96 workers as owners, the median epoch took 202 ms, against about 15 on the best 32. The generator lost four cores in that run.
+
+What should get past it is more gateways, and a refusal that costs them next to nothing: a `Retry-After` that grows with the overload and the call's size, and clients that send only as much as a gateway has granted. After that comes the one leader of the log, whose cuts took 107 ms there.
+
+In both runs that halved the cluster, the 48 workers that were left barely carried the load, and growing refused calls again. In the second, the members fell to 34, and the others joined only after the load. We collected its logs too early to see why.
+
+### What stands in the way now
+
+| missed target | what stands in the way | the measurement |
+|---|---|---|
+| A p99 of twice the limit | A call crosses the network about twice as often as the limit's does, and most crossings wait for the slowest of four owners. | Engines computed for 11% of the time, and waited for frames and for each other for 77%. |
+| The same in a peak | A share can move only within its team of three, and hosts often slowed all three. Widening then adds worse machines, and each view reads the backlog again. | Epochs of 110 ms grew to as much as 230. Minutes that refused over 1M calls had 18 to 38 views, and the others mostly under 12. |
+| No refusals outside the lost zone | Once a peak fails, retries take the gateways' time, above all those of 33 KB. | In the slowest 1%, half of a call's time passed in its gateway. |
+| Profiles on a slow store | A few slow machines delayed the fetches of all owners. | Four of 84 took the mean fetch from 40 ms to 10 s. |
+| Growing within 20 s, with no refusal | Copies come from owners that are already at their limit. | 36 s and more. |
+
+The design that we would try next gives a team with no prompt machine a copy on any prompt one, and makes no view under a backlog unless it clearly gains. We have no run on machines with cores of their own, so we cannot say how much of the miss would remain there.
+
+### Where its time went
+
+The first two tables and the last cover the twenty minutes. The others cover seconds 125 to 155, with one peak and no fault.
+
+#### How long it took
+
+"sale" at 86625 calls a second for 1200 s. 9504109 calls were refused at first, 644089 lost a connection, and the longest time without a commit was 11085 ms. The check passed.
+
+| ms | p50 | p99 |
+|---|--:|--:|
+| **committed calls** | 102 | 16065 |
+| the limit, before | 20 | 85 |
+| the limit, after | 10.2 | 117 |
+| the limit, then on the last 5 owners alone | 10.6 | 107 |
+| **times the lowest limit** | 10.0 | 190 |
+
+#### Single calls
+
+From a call's arrival in its gateway. The last two columns add up. At the client, the mean was 981 ms.
+
+| stage, ms | median | mean | slowest 1% |
+|---|--:|--:|--:|
+| gateway | 0.7 | 43 | 2147 |
+| append_wait | 0.9 | 21 | 575 |
+| input_append | 5.1 | 9.6 | 30 |
+| input_read | 0.0 | 31 | 852 |
+| epoch_wait | 14.1 | 53 | 304 |
+| deferred | 0.0 | 3.1 | 35 |
+| step_1 | 15.4 | 36 | 117 |
+| step_2 | 6.9 | 18.3 | 84 |
+| step_3 | 6.0 | 12.1 | 38 |
+| step_4 | 0.0 | 3.5 | 21 |
+| apply | 0.9 | 2.1 | 6.4 |
+| cut_append | 24 | 43 | 129 |
+| reply | 3.5 | 13.8 | 57 |
+| total | 89 | 290 | 4394 |
+
+#### Phases of an epoch
+
+When half, 90% and the last of the machines had finished, since the first worker began the epoch. The first four figures are medians over 1107 epochs, and the others are means over the longest 1%. The mean epoch had 34 workers on 4.3 machines.
+
+| phase, ms | half | 90% | last | tail | longest 1%: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| begun | 1.7 | 2.4 | 3.7 | 1.1 | 13.5 | 22 | 35 |
+| step 1 sent | 3.4 | 4.5 | 6.6 | 1.7 | 21 | 36 | 49 |
+| step 1 delivered | 9.1 | 9.6 | 10.9 | 0.9 | 78 | 89 | 101 |
+| step 2 sent | 9.5 | 10.2 | 11.5 | 1.0 | 96 | 112 | 129 |
+| step 2 delivered | 13.6 | 14.1 | 15.4 | 0.8 | 140 | 147 | 159 |
+| step 3 sent | 14.0 | 14.5 | 15.8 | 0.9 | 149 | 163 | 173 |
+| step 3 delivered | 18.2 | 18.7 | 20 | 1.0 | 179 | 182 | 185 |
+| step 4 sent (in 4.0%) | 118 | 121 | 126 | 3.7 | 183 | 188 | 194 |
+| step 4 delivered (in 4.0%) | 148 | 149 | 156 | 3.5 | 210 | 215 | 224 |
+| applied | 18.8 | 19.4 | 21 | 1.1 | 221 | 233 | 251 |
+| cut queued for the log | 19.1 | 19.9 | 21 | 1.2 | 245 | 274 | 293 |
+| cut read | 33 | 33 | 35 | 1.2 | 336 | 342 | 350 |
+
+#### What the owners' engine threads did
+
+Until 90% had sent each step or applied the epoch, and from then until the last had. Those tails were 31% of the time.
+
+| share of their time | up to 90% | in the tails |
+|---|--:|--:|
+| computing | 11.1% | 3.8% |
+| receiving frames, input and feeds | 2.3% | 1.9% |
+| sending frames and replies | 1.7% | 0.8% |
+| blocked: disk, page fault or lock | 0.7% | 0.3% |
+| runnable, but without a core | 6.6% | 4.7% |
+| waiting for its own machine to send | 17.6% | 18.5% |
+| waiting for another machine to send | 17.1% | 67% |
+| waiting for frames on the wire, and for their reader to wake | 37% | 1.3% |
+| waiting for its hub to hand them out, and to wake | 5.7% | 1.2% |
+| waiting for the next epoch | 0.0% | 0.0% |
+
+#### Why the last ones were last
+
+How far the last to send in a step was behind the mean, and what it had more of.
+
+| ms | mean step | worst 1% |
+|---|--:|--:|
+| it read the step before's frames later | 0.9 | 9.5 |
+| its busiest thread ran for longer | 0.4 | 8.4 |
+| a thread of its was blocked or had no core | 1.0 | 11.1 |
+| its threads slept for longer, or woke later | 0.5 | 2.1 |
+| **behind by** | 2.8 | 31 |
+
+#### Who was last
+
+Its work is the transactions and visits that it ran, against the mean owner's. Cores are stolen by its host, here while it was an owner.
+
+| name | owner in | last in | by, ms | its work | cores stolen |
+|---|--:|--:|--:|--:|--:|
+| node2 | 98% | 35% | 2.3 | 1.11 | 1.5 |
+| node4 | 78% | 25% | 2.1 | 0.90 | 1.9 |
+| node5 | 100% | 19.7% | 2.6 | 0.97 | 0.8 |
+| node14 | 41% | 13.1% | 4.6 | 1.00 | 1.8 |
+| node13 | 100% | 5.5% | 1.6 | 1.03 | 0.0 |
+| node22 | 2.6% | 0.8% | 9.7 | 1.03 | 2.2 |
+| node12 | 1.2% | 0.4% | 13.1 | 0.98 | 1.8 |
+| node25 | 2.9% | 0.3% | 10.2 | 0.90 | 1.5 |
+| node23 | 1.0% | 0.3% | 23 | 0.80 | 1.7 |
+| node3 | 1.4% | 0.1% | 17.6 | 0.83 | 1.8 |
+| node15 | 0.0% | 0.0% |  |  |  |
+| node24 | 0.5% | 0.0% |  | 0.59 | 0.1 |
+
+#### Views
+
+A pause lasts from the last epoch of one view to the first new epoch of the next.
+
+| view | from second | workers | machines | epochs | pause, ms | first epoch | median | longest | most cores stolen from an owner |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 586 | 0.0 | 32 | 4 | 649 |  | 12.0 | 19.4 | 66 | 2.1 |
+| 587 | 11.1 | 32 | 4 | 210 | 8.6 | 45 | 27 | 108 | 1.9 |
+| 588 | 16.9 | 32 | 4 | 20 | 17.8 | 110 | 110 | 152 | 2.1 |
+| 589 | 18.8 | 80 | 10 | 2 | 50 | 88 | 88 | 116 | 2.5 |
+| 590 | 19.1 | 72 | 9 | 1 | 85 | 146 | 146 | 146 | 2.7 |
+| 591 | 19.4 | 64 | 8 | 6 | 103 | 141 | 229 | 272 | 3.0 |
+| 592 | 20.6 | 48 | 6 | 1 | 73 | 168 | 168 | 168 | 2.4 |
+| 593 | 20.8 | 40 | 5 | 1 | 60 | 167 | 167 | 167 | 2.4 |
+| 594 | 21.1 | 32 | 4 | 8 | 126 | 188 | 188 | 357 | 1.8 |
+| 595 | 22.8 | 64 | 8 | 2 | 121 | 167 | 167 | 237 | 2.7 |
+| 596 | 23.2 | 48 | 6 | 13 | 69 | 154 | 118 | 196 | 2.0 |
+| 597 | 24.7 | 64 | 8 | 2 | 64 | 173 | 173 | 279 | 3.0 |
+| 598 | 25.3 | 64 | 8 | 2 | 98 | 198 | 198 | 215 | 1.5 |
+| 599 | 25.7 | 64 | 8 | 3 | 87 | 224 | 167 | 224 | 3.6 |
+| 600 | 26.2 | 48 | 6 | 2 | 28 | 79 | 79 | 178 | 1.8 |
+| 601 | 26.6 | 40 | 5 | 185 | 29 | 128 | 18.1 | 230 | 1.4 |
+
+#### Machines
+
+Means over the load, for all of a machine's processes.
+
+| name | role | cores busy | cores stolen | disk busy | MB/s sent | TCP packets a second | resent |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| node1 | gateway | 1.2 | 1.5 | 0.1% | 20 | 53821 | 42 |
+| node11 | gateway | 0.9 | 1.9 | 0.1% | 12.4 | 38007 | 46 |
+| node21 | gateway | 1.6 | 0.8 | 0.0% | 24 | 62541 | 30 |
+| this machine | load | 1.2 | 0.1 | 0.0% | 55 | 74700 | 175 |
+| node0 | log | 0.7 | 1.0 | 23% | 0.7 | 9842 | 4.0 |
+| node10 | log | 1.2 | 0.3 | 19.3% | 19.4 | 56416 | 16.0 |
+| node20 | log | 1.0 | 1.3 | 28% | 1.7 | 11052 | 4.8 |
+| node2 | worker | 1.6 | 1.2 | 0.0% | 18.5 | 38647 | 10.8 |
+| node3 | worker | 2.0 | 1.2 | 0.1% | 22 | 43592 | 16.5 |
+| node4 | worker | 1.9 | 2.8 | 0.0% | 21 | 39465 | 22 |
+| node5 | worker | 2.3 | 0.9 | 0.2% | 29 | 51256 | 14.9 |
+| node12 | worker | 2.4 | 0.5 | 0.1% | 26 | 53297 | 46 |
+| node13 | worker | 1.9 | 0.7 | 0.1% | 26 | 50215 | 49 |
+| node14 | worker | 2.3 | 1.4 | 0.1% | 26 | 51433 | 60 |
+| node15 | worker | 1.6 | 2.0 | 0.0% | 11.7 | 27912 | 46 |
+| node22 | worker | 1.5 | 1.2 | 0.0% | 14.0 | 30170 | 13.5 |
+| node23 | worker | 1.7 | 2.2 | 0.0% | 14.8 | 30121 | 24 |
+| node24 | worker | 1.8 | 2.5 | 0.1% | 13.4 | 32197 | 24 |
+| node25 | worker | 1.9 | 1.2 | 0.1% | 21 | 43903 | 14.9 |
