@@ -86,7 +86,7 @@ At 200 calls a second, 5f1856b had a p50 of 36, 1,332† and 28 ms, and its work
 It did not get through the minute's sale at 250,000 in any of three runs, nor through three sales of 8 s (commit b78cdca4).
 
 We suspected our script, and **the mistake was the rate**. That version's sale [tops out near 1,000 a second](baseline.md), and the earlier comparison gave it 700. It never ran at 250,000.
-So it took turns with c0bb9baf at rates that it can bear, on a quiet host. [The benchmarks](../docs/benchmarks/one-machine.md#against-the-first-version) have the replicated runs.
+So it took turns with c0bb9baf at rates that it can bear, on a quiet host. [The benchmarks](earlier-figures-3.md#against-the-first-version) have the replicated runs.
 These are the same loads without `--replicated`, so with one embedded log, and a folder as the store. Every run with a figure passed its check, and had no refusal.
 
 | load, and calls a second | 5f1856b: p50, ms | p99 | c0bb9baf: p50 | p99 |

@@ -4,7 +4,7 @@
 
 The work on the commit path was aimed at separate machines. It also had two targets on one machine: a p99 of 15 ms with three replicas, and 1,000,000 purchases a second. The Python sale and TPC-C were not to get slower.
 
-**Both targets are missed, and Rust's peak was lower in all three turns.** Python is faster. TPC-C's median is the same, but its first load after `populate` had a much longer tail.
+**Both targets are missed.** The first comparison below found three regressions, which we then [traced](#tracing-them). [The final code](#the-final-code) has won back most of Rust's peak, but TPC-C's first second and Python's overload are still worse than the release's.
 
 ## The method
 
@@ -80,10 +80,77 @@ The sales and TPC-C at 30,000 had no refusals. Both `all-buy` loads exceed the c
 - **Python's tail in overload is longer** in all three turns. In the second, 16,564 calls were sent again after a timeout or a broken connection. All were answered correctly. We kept no logs, so we cannot say whether a node died.
 - **TPC-C's first load is worse in every turn,** even the quietest, and twice had refusals. The higher rate that followed had none, so capacity is not the cause. That load starts as soon as `populate` has ended. Work that is left from it, such as a checkpoint, is our guess.
 
-## What remains
+## Tracing them
 
-We traced none of these differences, and did not measure the shop, slow syncs and steps, the workers' CPU time, or any commit after ab8d8c86.
+Two more such machines ran single loads of the release, of commit 435be774, and then of that with a shorter trial of new functions and the first two changes below.
 
-1. Bisect Rust's peak between the two commits, with more turns and in both orders.
-2. Run TPC-C with and without a pause after `populate`, and keep its timeline.
-3. Repeat Python's overload, and keep the nodes' logs.
+### Rust's peak
+
+| 12 workers, thousand commits a second | in 5 s | in the first second |
+|---|--:|--:|
+| b852ea0f | 648, 657, 640, 659 | 590, 665, 590, 585 |
+| 435be774 | 603, 624, 566 | 515, 593, 505 |
+| the same without helpers | 649 | 633 |
+| with the shorter trial | 635 | 621 |
+
+So most of the loss was [the trial in helpers](slow-functions.md), by those single runs. The profile is flat: copying has 10% of the engine's thread, and compressing outputs 8%. The only new function over 1% adds [marks](marks.md).
+Twelve engines are 85% busy and leave half the machine idle, so we also tried more. Sixteen committed 764,000 a second, twenty 811,000, and twenty-four 891,000 at a p99 of 1.5 s.
+
+| change | by itself, in samples of the engine's thread |
+|---|---|
+| Keep zstd's contexts for outputs. Making one runs `cpuid`, which takes 3.4 µs in a virtual machine. | In the sale, 200 of 21,640 became none. But the compressor's inner loop rose from 260 to 654, perhaps since its table is now cold. So **it shows no gain, and may lose 1%**: the thread took 26.3 µs a call, against 26.0. Teammates' decompression was not measured. |
+| Look no budget up until a charge may have exhausted one. | At the peak, 207 of about 32,000 became 13. That is 0.6%, and too little to see in the rate. |
+| Charge a function nothing for its trial. | **No gain that we can show.** See below. |
+
+Not built, at about 1% each by the profile: growing a page's index in larger steps, which costs memory, and working out a worker's condition less often.
+
+### TPC-C's first second
+
+Our guess of a checkpoint was wrong. The whole tail is the load's first second, and it goes without helpers. Temporary prints showed that no function was interrupted or found slow, so it is the trial itself.
+
+| the p99 of the first load, ms | |
+|---|---|
+| b852ea0f | 72, 71, 81 |
+| 435be774 | 509 |
+| with the shorter trial | 328, 322, 838, 370 |
+| and with trials not charged, as in the final code | 329, 502, 595 |
+| without helpers | 64, 92, 80, 100 |
+
+An epoch's size follows each function's cost, and a function's first epoch is believed without any bound. So we took the trial's time out of that cost and out of the budgets. Calls were then refused in one run of three, against four of five before, but the tail stayed.
+What is left is probably the trips themselves. Each worker makes up to 128 for each function, and all workers wait for the one that is making them. A shorter trial, or one that no step waits for, is the next thing to try.
+
+### Python's overload
+
+The calls that time out wait in the gateways. Their mean time there was 45 to 680 ms in five runs, against 3 to 16 ms in the release. In the run that we looked at, four gateways used 3.75 cores, and each has one interpreter's lock.
+With six gateways it was 2 ms, and 281,000 calls committed each second with no timeout. We did not find out why the release's gateways cope. Its workers are slower, so fewer calls pass the throttle and have their arguments checked, which may be all.
+
+The throttle follows only what workers shed, so a gateway that is itself the bottleneck refuses too late. Separate machines showed the same at 750,000 calls a second, where a call spent 236 ms in its gateway.
+A gateway should refuse a batch unparsed once its own queue is older than an epoch or two. That is not built.
+
+## The final code
+
+Commit ecccfc87 took three turns with the release. [The benchmarks](../docs/benchmarks/one-machine.md) have the method and every run. The host starved the second half of the release's second turn, which this table leaves out.
+
+| figure | b852ea0f | ecccfc87 | target | |
+|---|--:|--:|--:|---|
+| the sale's epochs with at most three steps | 0.3% | 99.8% | 95% | met |
+| p50 with slow syncs and steps | 89 to 92 ms | 69 to 72, or 0.77 times | 0.6 times | **missed** |
+| p99 with three replicas | 28 to 35 ms | 33 to 42 | 15 | **missed** |
+| purchases a second, 20 workers | 794,000 and 913,000 | 807,000 to 833,000 | 1,000,000 | **missed** |
+| the workers' CPU time for a call | 32 µs | 37 to 39 | 17 | **missed, and worse** |
+| 1,000,000 calls a second on 96 workers | 800,000 answered | [775,000](where-the-time-goes.md) with an earlier commit, and about 480,000 on noisy hosts | all | **missed** |
+| the Python sale's p50 | 15 to 16 ms | 12 | no slower | met |
+| Python's p99 in overload | 0.4 to 0.7 s | 1.5 to 4.5 s | no slower | **missed** |
+| the shop's p99 at 20,000 | 0.9 to 1.5 s | 155 to 269 ms | no slower | met |
+| TPC-C's p50 at 30,000 | 26 to 27 ms | 22 to 30 | no slower | about equal |
+| TPC-C's p99 at 40,000 | 100 to 134 ms | 187 to 294 | no slower | **missed** |
+
+### What stands in the way
+
+- **Slow steps.** An epoch took 29 ms with three steps, and 46 with five, which is 0.63 times. A call takes one and a half epochs, and the other 21 to 26 ms, which include its slow syncs, did not shrink. With hubs and a folder as the store we [measured 0.61](three-steps.md#against-b852ea0f-and-each-change-by-itself).
+- **The p99.** The slowest 1% of calls spent 18 to 23 ms waiting for their cut, 3 to 5 on their input's append, 4 to 5 waiting for an epoch and 5 to 7 in steps. The bare limit's own p99 was 13 and 15 ms in two of the three measurements straight after a sale. So the one disk binds, and the rest alone is about the target.
+  With six workers and one replica the p99 was 26 to 44 ms, against the release's 19. We did not trace that.
+- **The CPU time.** An idle cluster begins the next epoch at once, so three steps made 320 epochs a second where five made 235, and each has a fixed cost. A worker spent about 2.5 ms on an epoch, against 2.9, although a call cost more.
+  With one replica, a call took 34 µs on twelve workers, 26 on eight and 21 on six, and 19 at the peak. Only longer epochs or fewer owners would come near 17.
+- **The peak.** With 20 workers a purchase takes 22 to 23 µs in the workers and 28 to 30 in all processes, so they use 24 of the 32 cores. A million a second would leave no core idle, although each step waits for its slowest worker.
+- **96 workers.** The gateways bind, as above.
