@@ -69,6 +69,15 @@ Our first rehearsals on teams passed without a single handover, since workers of
 
 By a mistake in our queue, `store-cut`, `replicas` and `store-outage` ran twice, and held both times. The first output of `store-outage` was overwritten: we know only that it left no folder, as a failure does. The figures above have its second run.
 
+## The simulator and chaos
+
+Ten minutes of `chaos --replicated` on 16e057ad, with seed 110404, kept every promise through 47 rounds of faults and 5.5M requests. The longest wait for a commit was 3.6 s.
+
+The simulator ran 20,000 new seeds on the code of ecccfc87, each kind from 11,040,000 on: 6,000 of `--mixed`, 3,000 of `--owners`, 2,000 each of `--copies` and `--standbys`, 1,000 of `--cramped`, and 500 each of twelve more kinds.
+**One failed, on a time limit:** [B400](bugs/B400.md). None gave a wrong answer.
+
+Of nearly 400 planted bugs, we ran the 14 about copies and changed marks, since their seeds or tests are new. All were found.
+
 ## Uneven shares after a failover
 
 [B311](bugs/B311.md#uneven-shares-just-after-a-failover) says that an earlier failure of `backlog` lay within the admitted 20 s. Two runs of `backlog` did not meet the case, so we provoked it by hiding one survivor from new coordinators.

@@ -61,3 +61,8 @@ The five scripts about Ceph ran with `--on-kafka` taken out, and held. The two t
 [The other 17](one-log.md) need Kafka from the launcher. Fourteen were about Kafka as a log. The three of `feed` and `forward` have tests of the project's own, which that page names.
 
 On 4bee5f10, after the last refusals, 51 of them ran again, and all held at the first attempt. They are the longest ones, both bills, and those about Python, exports, timers and topics.
+
+## All of them on ecccfc87
+
+They ran again in the same way, partly beside a full run of the tests, at a load average of 25 to 260. **185 held at the first attempt, none broke, and two could not run.**
+`power-cut-while-store-disk-is-replaced` waited in vain for its new OSD, and in `overlapping-backups-lose-the-newer` the two backups did not overlap. Both held at a second attempt, on a quieter machine.

@@ -611,18 +611,18 @@ Its work is the transactions and visits that it ran, against the mean owner's. C
 
 | name | owner in | last in | by, ms | its work | cores stolen |
 |---|--:|--:|--:|--:|--:|
-| node2 | 98% | 35% | 2.3 | 1.11 | 1.5 |
-| node4 | 78% | 25% | 2.1 | 0.90 | 1.9 |
-| node5 | 100% | 19.7% | 2.6 | 0.97 | 0.8 |
-| node14 | 41% | 13.1% | 4.6 | 1.00 | 1.8 |
-| node13 | 100% | 5.5% | 1.6 | 1.03 | 0.0 |
-| node22 | 2.6% | 0.8% | 9.7 | 1.03 | 2.2 |
-| node12 | 1.2% | 0.4% | 13.1 | 0.98 | 1.8 |
-| node25 | 2.9% | 0.3% | 10.2 | 0.90 | 1.5 |
-| node23 | 1.0% | 0.3% | 23 | 0.80 | 1.7 |
-| node3 | 1.4% | 0.1% | 17.6 | 0.83 | 1.8 |
-| node15 | 0.0% | 0.0% |  |  |  |
-| node24 | 0.5% | 0.0% |  | 0.59 | 0.1 |
+| vm-2 | 98% | 35% | 2.3 | 1.11 | 1.5 |
+| vm-4 | 78% | 25% | 2.1 | 0.90 | 1.9 |
+| vm-5 | 100% | 19.7% | 2.6 | 0.97 | 0.8 |
+| vm-14 | 41% | 13.1% | 4.6 | 1.00 | 1.8 |
+| vm-13 | 100% | 5.5% | 1.6 | 1.03 | 0.0 |
+| vm-22 | 2.6% | 0.8% | 9.7 | 1.03 | 2.2 |
+| vm-12 | 1.2% | 0.4% | 13.1 | 0.98 | 1.8 |
+| vm-25 | 2.9% | 0.3% | 10.2 | 0.90 | 1.5 |
+| vm-23 | 1.0% | 0.3% | 23 | 0.80 | 1.7 |
+| vm-3 | 1.4% | 0.1% | 17.6 | 0.83 | 1.8 |
+| vm-15 | 0.0% | 0.0% |  |  |  |
+| vm-24 | 0.5% | 0.0% |  | 0.59 | 0.1 |
 
 #### Views
 
@@ -653,22 +653,22 @@ Means over the load, for all of a machine's processes.
 
 | name | role | cores busy | cores stolen | disk busy | MB/s sent | TCP packets a second | resent |
 |---|--:|--:|--:|--:|--:|--:|--:|
-| node1 | gateway | 1.2 | 1.5 | 0.1% | 20 | 53821 | 42 |
-| node11 | gateway | 0.9 | 1.9 | 0.1% | 12.4 | 38007 | 46 |
-| node21 | gateway | 1.6 | 0.8 | 0.0% | 24 | 62541 | 30 |
+| vm-1 | gateway | 1.2 | 1.5 | 0.1% | 20 | 53821 | 42 |
+| vm-11 | gateway | 0.9 | 1.9 | 0.1% | 12.4 | 38007 | 46 |
+| vm-21 | gateway | 1.6 | 0.8 | 0.0% | 24 | 62541 | 30 |
 | this machine | load | 1.2 | 0.1 | 0.0% | 55 | 74700 | 175 |
-| node0 | log | 0.7 | 1.0 | 23% | 0.7 | 9842 | 4.0 |
-| node10 | log | 1.2 | 0.3 | 19.3% | 19.4 | 56416 | 16.0 |
-| node20 | log | 1.0 | 1.3 | 28% | 1.7 | 11052 | 4.8 |
-| node2 | worker | 1.6 | 1.2 | 0.0% | 18.5 | 38647 | 10.8 |
-| node3 | worker | 2.0 | 1.2 | 0.1% | 22 | 43592 | 16.5 |
-| node4 | worker | 1.9 | 2.8 | 0.0% | 21 | 39465 | 22 |
-| node5 | worker | 2.3 | 0.9 | 0.2% | 29 | 51256 | 14.9 |
-| node12 | worker | 2.4 | 0.5 | 0.1% | 26 | 53297 | 46 |
-| node13 | worker | 1.9 | 0.7 | 0.1% | 26 | 50215 | 49 |
-| node14 | worker | 2.3 | 1.4 | 0.1% | 26 | 51433 | 60 |
-| node15 | worker | 1.6 | 2.0 | 0.0% | 11.7 | 27912 | 46 |
-| node22 | worker | 1.5 | 1.2 | 0.0% | 14.0 | 30170 | 13.5 |
-| node23 | worker | 1.7 | 2.2 | 0.0% | 14.8 | 30121 | 24 |
-| node24 | worker | 1.8 | 2.5 | 0.1% | 13.4 | 32197 | 24 |
-| node25 | worker | 1.9 | 1.2 | 0.1% | 21 | 43903 | 14.9 |
+| vm-0 | log | 0.7 | 1.0 | 23% | 0.7 | 9842 | 4.0 |
+| vm-10 | log | 1.2 | 0.3 | 19.3% | 19.4 | 56416 | 16.0 |
+| vm-20 | log | 1.0 | 1.3 | 28% | 1.7 | 11052 | 4.8 |
+| vm-2 | worker | 1.6 | 1.2 | 0.0% | 18.5 | 38647 | 10.8 |
+| vm-3 | worker | 2.0 | 1.2 | 0.1% | 22 | 43592 | 16.5 |
+| vm-4 | worker | 1.9 | 2.8 | 0.0% | 21 | 39465 | 22 |
+| vm-5 | worker | 2.3 | 0.9 | 0.2% | 29 | 51256 | 14.9 |
+| vm-12 | worker | 2.4 | 0.5 | 0.1% | 26 | 53297 | 46 |
+| vm-13 | worker | 1.9 | 0.7 | 0.1% | 26 | 50215 | 49 |
+| vm-14 | worker | 2.3 | 1.4 | 0.1% | 26 | 51433 | 60 |
+| vm-15 | worker | 1.6 | 2.0 | 0.0% | 11.7 | 27912 | 46 |
+| vm-22 | worker | 1.5 | 1.2 | 0.0% | 14.0 | 30170 | 13.5 |
+| vm-23 | worker | 1.7 | 2.2 | 0.0% | 14.8 | 30121 | 24 |
+| vm-24 | worker | 1.8 | 2.5 | 0.1% | 13.4 | 32197 | 24 |
+| vm-25 | worker | 1.9 | 1.2 | 0.1% | 21 | 43903 | 14.9 |

@@ -390,6 +390,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B190](B190.md) | No user could watch at a gateway with credentials | fixed |
 | [B310](B310.md) | A former worker 0 reported a lost checkpoint | fixed |
 | [B311](B311.md) | A join that is placed by load leaves the others above their limit | fixed |
+| [B400](B400.md) | A simulated backlog took over 30 s to end | open |
 | [B470](B470.md) | Lost replies stopped an upgrade, if their object also had a dead value | fixed |
 | [V490](V490.md) | A user's repeat got `forbidden` after an upgrade had closed its function | open |
 
