@@ -463,7 +463,8 @@ We also replaced one gateway's machine, which had lost 2.6 cores of four for a q
 | | 45 s, with a peak every 15 s | 11,207 / 36,635 | All three machines of a team lost 3 to 5 cores. It made 50 views, and did not recover. **Its check failed.** |
 
 In that last run we gave up 3.2M open calls, with `--finish-within`. The check then called 3,826 replies wrong, and found 3,713 more charges than tickets. An abandoned call may have run, and the model leaves it out.
-We went through the history. It has 5,948 replies of `sold` with no answered sale before them, on 3,777 seats. **Each had an abandoned purchase of its seat that was sent earlier**, and none of those seats was sold again. We did not trace the tickets apart from that.
+We went through the history. It has 5,948 replies of `sold` with no answered sale before them, on 3,777 seats. **Each had an abandoned purchase of its seat that was sent earlier**, and none of those seats was sold again.
+The count of tickets compares the replies with the model, and not with the cluster's state. The model charges for each such seat although the reply was `sold`, which gives a surplus of about that size. We did not match the two one by one.
 
 A machine that we restarted during the load had its copies after 4 s, and then listed the store for 66 to 78 s. That confirmed the cause of the failed rejoins, and showed that the first fix never ran. The final build listed it in 1 to 12 s.
 
