@@ -497,6 +497,9 @@ The silent machine was cut off 9 s late, amid a view every second, and we do not
 
 The turns with b852ea0f followed at once, in quieter minutes. A last short run was to lose an owner and then a zone. That machine had handed over 7 s before it was cut off, so only the zone counts.
 
+**Most of that zone's pause of 580 ms was the log's election.** A handover was proposed after 55 ms of silence, but the zone had the leader, so nothing could be appended. A replica stood after 100 ms, and led 280 ms later.
+The workers' machines read the new view from 60 ms after that, one as late as 235 ms. The recovery that we looked at took 3 ms. These times are from the logs of several machines, and do not show why the election took so long.
+
 ### The next limit
 
 On these hosts, 500,000 calls a second hold on four owners, and 750,000 collapse to 480,000. The gateways then had 2.8 to 3.4 of their four cores busy or stolen, and a call spent 236 ms in one before its append, against 88 in all steps.
